@@ -11,7 +11,7 @@ const GROUPS: [(&str, &str); 8] = [
     ("Paying", "pay confirm release payments takings balance account statement witnesses"),
     ("Texts", "text inbox sent archive delete-texts directory refresh notices"),
     ("Keeping a stall", "sell code cancel-sale till end-day refund receipt verify"),
-    ("Your handset", "open pair phones unpair pin backup recover"),
+    ("Your handset", "open pair phones unpair pin backup recover shelf pay-again"),
     ("Running a node", "keys relay handset status link-test"),
     ("For the steward", "found plan wards steward audit public-keys sign-release"),
     ("Trying it out", "demo"),

@@ -5,6 +5,7 @@ mod keeping;
 mod pairing;
 mod paying;
 mod selling;
+mod shelves;
 mod texting;
 pub mod verify;
 
@@ -23,6 +24,8 @@ pub enum Command {
     #[command(flatten)]
     Keeping(keeping::Command),
     #[command(flatten)]
+    Shelves(shelves::Command),
+    #[command(flatten)]
     Pairing(pairing::Command),
 }
 
@@ -33,6 +36,7 @@ pub fn run(command: Command) -> Result<()> {
             Command::Texting(command) => texting::run(command).await,
             Command::Selling(command) => selling::run(command).await,
             Command::Keeping(command) => keeping::run(command).await,
+            Command::Shelves(command) => shelves::run(command).await,
             Command::Pairing(command) => pairing::run(command).await,
         }
     })

@@ -87,6 +87,9 @@ pub enum Command {
         /// Only from this time on, as the API counts it
         #[arg(long, value_name = "SECONDS")]
         since: Option<String>,
+        /// That of a shelf, by the id that `harrow shelf` shows
+        #[arg(long, value_name = "ID")]
+        shelf: Option<String>,
         #[command(flatten)]
         handset: Handset,
     },
@@ -130,12 +133,12 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Account { check: false, handset } => handset.get("/v1/account", account).await,
         Command::Account { check: true, handset } => handset.post("/v1/account/check", &(), account).await,
         Command::Witnesses(handset) => handset.report(&handset.visit(call_witnesses).await?, witnesses),
-        Command::Statement { csv: false, since, handset } => {
-            let path = with_query("/v1/statement", [("since_s", since)]);
+        Command::Statement { csv: false, since, shelf, handset } => {
+            let path = with_query("/v1/statement", [("since_s", since), ("shelf", shelf)]);
             handset.get(&path, statement).await
         }
-        Command::Statement { csv: true, since, handset } => {
-            let path = with_query("/v1/statement.csv", [("since_s", since)]);
+        Command::Statement { csv: true, since, shelf, handset } => {
+            let path = with_query("/v1/statement.csv", [("since_s", since), ("shelf", shelf)]);
             let csv = handset.visit(async |visit| visit.download(&path).await).await?;
             output::print(&String::from_utf8_lossy(&csv))
         }

@@ -50,6 +50,9 @@ pub enum Command {
         /// One day, by the id that this command shows
         #[arg(long, value_name = "ID", conflicts_with = "date")]
         day: Option<u64>,
+        /// That of a shelf, by the id that `harrow shelf` shows
+        #[arg(long, value_name = "ID")]
+        shelf: Option<String>,
         #[command(flatten)]
         handset: Handset,
     },
@@ -102,10 +105,19 @@ pub async fn run(command: Command) -> Result<()> {
             ];
             handset.get(&with_query("/v1/code", price), code).await
         }
-        Command::Till { date, day, handset } => {
-            let path =
-                with_query("/v1/till", [("date", date.clone()), ("day", day.map(|id| id.to_string()))]);
-            let name = date.or(day.map(|id| format!("day {id}")));
+        Command::Till { date, day, shelf, handset } => {
+            let name = date.clone().or(day.map(|id| format!("day {id}")));
+            let name = match &shelf {
+                Some(_) => Some(format!(
+                    "{} on the shelf, in no live total",
+                    name.as_deref().unwrap_or("the last day")
+                )),
+                None => name,
+            };
+            let path = with_query(
+                "/v1/till",
+                [("date", date), ("day", day.map(|id| id.to_string())), ("shelf", shelf)],
+            );
             handset.get(&path, |it| till(name.as_deref().unwrap_or("today"), it)).await
         }
         Command::EndDay { day, handset } => {

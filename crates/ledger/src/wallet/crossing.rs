@@ -7,6 +7,7 @@ use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_charter::MemberId;
 
 use super::payer::ACCOUNTS;
+pub use super::payer::again::Shelved;
 use super::payments::PAYMENTS;
 use super::takings::{ARCHIVES, Held, Labels, TAKINGS};
 use crate::rules::Seq;

@@ -86,7 +86,7 @@ impl Keyed {
     }
 
     /// Whether it may yet be signed.
-    fn is_open(&self) -> bool {
+    pub(super) fn is_open(&self) -> bool {
         self.stage == Stage::InLine || self.stage.is_aside() && self.stage != Stage::Lapsing
     }
 

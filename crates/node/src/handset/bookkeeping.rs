@@ -4,7 +4,8 @@ use alloc::vec::Vec;
 
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
-use harrow_payments::wallet::Calendar;
+use harrow_ledger::wallet::crossing::Shelved;
+use harrow_payments::wallet::{Calendar, PayError};
 
 use super::Handset;
 use crate::SaleTerms;
@@ -34,6 +35,10 @@ impl Handset {
             SALES.put(turn.writes(), &sale.id, sale);
             dropped.iter().for_each(|id| SALES.remove(turn.writes(), id));
         });
+    }
+
+    pub fn pay_shelved(&mut self, now: Time, request: RequestId, shelved: Shelved) -> Result<(), PayError> {
+        self.chassis.with_turn(now, |turn| self.wallet.pay_shelved(turn, request, shelved))
     }
 
     pub fn given_back(&self, member: MemberId) -> Vec<GivenBack> {

@@ -6,6 +6,7 @@ import { money } from "../shared/format.js";
 import { link, wake } from "../shared/shell.js";
 import { exportStatement, me, personRow, stateBadge, time } from "./me.js";
 import { newest, notice } from "./notices.js";
+import { asSaved } from "./shelf.js";
 
 const LATEST_LINES = 6;
 const PAGE_LINES = 50;
@@ -70,8 +71,8 @@ export function home() {
   };
 }
 
-export function statement() {
-  const wanted = { limit: PAGE_LINES, search: "" };
+export function statement({ shelf }) {
+  const wanted = { limit: PAGE_LINES, search: "", shelf };
   const want = (more) => {
     Object.assign(wanted, more);
     wake();
@@ -80,11 +81,12 @@ export function statement() {
   const unlisted = h("p.note");
   const older = h("button.plain", { onclick: () => want({ limit: wanted.limit + PAGE_LINES }) }, "Show older");
   return {
-    title: "Statement",
-    back: link("home"),
+    title: shelf ? "A statement on the shelf" : "Statement",
+    back: link(shelf ? "shelves" : "home"),
     tab: "home",
     body: [
-      action("Export as CSV", () => exportStatement("statement.csv"), ".plain"),
+      shelf && asSaved(),
+      action("Export as CSV", () => exportStatement("statement.csv", { shelf }), ".plain"),
       field("Find a name", { type: "search", oninput: (event) => want({ search: event.target.value }) }),
       lines,
       older,
@@ -92,7 +94,8 @@ export function statement() {
     ],
     async refresh() {
       const found = await get("/v1/statement", wanted);
-      showEach(lines, found.lines, line);
+      // A shelved payment has no page of its own.
+      showEach(lines, shelf ? found.lines.map((it) => ({ ...it, id: null })) : found.lines, line);
       older.hidden = found.lines.length === found.count;
       show(unlisted, [found.opening, found.unlisted], ([opening, sum]) => [
         opening !== 0 && `Your opening balance was ${money(opening)}. `,

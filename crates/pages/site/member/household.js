@@ -26,7 +26,7 @@ function restore() {
     history.replaceState(null, "", link("home"));
     location.reload();
   }
-  const file = field("Backup file", { name: "backup", type: "file", accept: ".harrow" }, "It adds to what is here, and removes nothing.");
+  const file = field("Backup file", { name: "backup", type: "file", accept: ".harrow" }, "Nothing is lost. If you have paid, sold or written here already, its payments and sales go on the shelf.");
   return { title: "Restore a backup", ...MORE, body: form(submit, file, h("button", {}, "Restore it")) };
 }
 

@@ -19,6 +19,7 @@ import { elsewhere, invite, phones, scannedCode, unpair, unpaired } from "./phon
 import { receipt, refund } from "./receipt.js";
 import { lost, recovering } from "./recovery.js";
 import { ask, code, sale } from "./sale.js";
+import { shelves } from "./shelf.js";
 import { chat, texts, tidy, write } from "./texts.js";
 import { till } from "./till.js";
 import { upgrade } from "./upgrade.js";
@@ -105,7 +106,7 @@ async function start() {
   await unsealDrafts();
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };
-  return run({ views: { ...views, ...householdViews, more, pin, admit, phones, invite, unpair, upgrade, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });
+  return run({ views: { ...views, ...householdViews, more, pin, admit, phones, invite, unpair, upgrade, lost, recovering, shelves }, tabs: TABS, corner, refresh, pause, onRefusal });
 }
 
 start().catch((error) => {

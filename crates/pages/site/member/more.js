@@ -42,7 +42,7 @@ export async function more() {
     card("Phones", "Only the phones that are paired with this handset can open it.", way("phones", "Pair or unpair a phone")),
     card("Backup", "Your money needs no backup, but your texts, notes and receipts do. Only the household’s recovery words open the file.",
       h("div.stack", {}, action("Save a backup", () => download(`backup-${new Date().toISOString().slice(0, 10)}.harrow`, "/v1/backup"), ".plain"),
-        way("restore", "Restore a backup"))),
+        way("restore", "Restore a backup"), way("shelves", "The shelf"))),
     card("Recovery words", "The 24 words that you wrote down on joining bring your account back. The handset does not keep them, so a thief cannot find them.",
       h("div.stack", {}, way("lost", "I lost my handset"), way("words", "Enter recovery words"))),
     card("Household", "Several members can share this handset, each with an account and a PIN of their own.", way("share", "Add someone")),

@@ -7,6 +7,7 @@ import { go, link, wake } from "../shared/shell.js";
 import { unlessLeft, wasLeft } from "./door.js";
 import { ZONE, exportStatement, me, personRow, time } from "./me.js";
 import { receiptLink, sumOf } from "./sale.js";
+import { asSaved, savedSale } from "./shelf.js";
 
 /** The page stays this size however long the day has been. The search finds the rest. */
 const PAID_SHOWN = 20;
@@ -105,12 +106,12 @@ const drawServers = (totals) => totals.some(({ server }) => server) && totals.ma
   h("p.spread", {}, h("small", {}, theirs(sums.server ?? "Other"), tally(sums)), h("small.sum", {}, money(sums.total - sums.refunded))));
 
 const drawDays = (days) => days.length > 1 && days.map((day) =>
-  h("a.card.row", { href: link("till", { day: day.id }) }, h("span.grow", {}, `The day from ${day.began}`, tally(day)), h("span.sum", {}, money(day.total - day.refunded))));
+  h("a.card.row", { href: link("till", { day: day.id, shelf: day.shelf }) }, h("span.grow", {}, `The day from ${day.began}`, tally(day)), h("span.sum", {}, money(day.total - day.refunded))));
 
-/** With a `date`, or the id of a `day`, it shows that trade and sells nothing. */
-export function till({ date, day: dayId }) {
-  const period = dayId ? { day: dayId } : date && { date, zone: ZONE };
-  const [dayName, servers, parts, uncounted] = [dayId ? "That day" : date ?? "Today", h("div"), h("div.stack"), h("small")];
+/** With a `date`, or the id of a `day` or a `shelf`, it shows that trade and sells nothing. */
+export function till({ date, day: dayId, shelf }) {
+  const period = dayId ? { day: dayId, shelf } : date ? { date, zone: ZONE, shelf } : shelf && { shelf };
+  const [dayName, servers, parts, uncounted] = [dayId ? "That day" : date ?? (shelf ? "Its last day" : "Today"), h("div"), h("div.stack"), h("small")];
   const refunds = h("ul.rows.paid", { "aria-label": "Refunds" });
   const [total, waitingHeading] = [h("p.spread"), h("h2")];
   const waiting = h("ul.tickets", { "aria-label": "Not paid yet" });
@@ -144,12 +145,12 @@ export function till({ date, day: dayId }) {
   };
   const ending = h("details", { ontoggle: () => (dayToEnd = null) }, h("summary", {}, "End the day"), since, action("Begin a new day", unlessLeft(endDay), ".danger"));
   const earlier = h("details", {}, h("summary", {}, "Another day"),
-    form((typed) => go("till", typed), field("Date", { name: "date", type: "date", value: date }), h("button.plain", {}, "Show that day")));
+    form((typed) => go("till", { ...typed, shelf }), field("Date", { name: "date", type: "date", value: date }), h("button.plain", {}, "Show that day")));
   const trade = h("section.stack", { "aria-label": dayName }, total, parts, servers, uncounted, doubt, finder, paid, refunds, chores, !me.sellsOnly && [!period && ending, earlier]);
   return {
-    title: "Till",
-    back: period && link("till"),
-    body: period ? trade : h("div.columns", {}, h("div.stack", {}, latest, keypad(), unpaid), trade),
+    title: shelf ? "A till on the shelf" : "Till",
+    back: period && link(shelf ? "shelves" : "till"),
+    body: period ? [shelf && asSaved(), trade, shelf && unpaid] : h("div.columns", {}, h("div.stack", {}, latest, keypad(), unpaid), trade),
     async refresh() {
       const day = await get("/v1/till", { limit: PAID_SHOWN, search, ...period });
       const newest = day.paid.find(({ recovered }) => !recovered);
@@ -157,7 +158,7 @@ export function till({ date, day: dayId }) {
       last = day;
       show(total, [day.count, day.total, day.refunded], drawTotal);
       show(servers, day.by_server, drawServers);
-      show(parts, day.days.map((it) => ({ ...it, began: time(it.since_s), since_s: null })), drawDays);
+      show(parts, day.days.map((it) => ({ ...it, shelf, began: time(it.since_s), since_s: null })), drawDays);
       show(uncounted, day.earlier, (sum) => `${money(sum)} of earlier payments is in your balance, and not in this total.`);
       show(doubt, day.may_be_incomplete, (isInDoubt) => isInDoubt && MAY_BE_INCOMPLETE);
       show(since, time(day.since_s), (began) => `This day began at ${began}. A new day starts from nothing. This one’s payments stay under “Another day”.`);
@@ -168,7 +169,7 @@ export function till({ date, day: dayId }) {
       paid.dataset.empty = search ? "No payment has that customer or sale." : period ? "No payments that day." : "No payments today.";
       showEach(refunds, day.refunds, givenBack);
       if (!search) showEach(latest, day.paid.filter((it) => standing(it)[0] === "good").slice(0, JUST_PAID_SHOWN), justPaid);
-      showEach(waiting, day.waiting, waitingSale);
+      showEach(waiting, day.waiting, shelf ? savedSale : waitingSale);
       showEach(paid, wasLeft() ? day.paid.map((it) => ({ ...it, note: "" })) : day.paid, paidSale);
     },
   };

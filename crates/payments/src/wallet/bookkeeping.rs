@@ -1,12 +1,13 @@
-//! What a member asks of the wallet about their till's day, and about the age of their balance.
+//! What a member asks of the wallet about their till's day, their shelves, and the age of their balance.
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
+use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
+use harrow_ledger::wallet::crossing::Shelved;
 
 use super::pairing::{DayBook, GivenBack, Run};
-use super::{Calendar, Purse, Wallet};
+use super::{Calendar, PayError, Purse, Wallet};
 use crate::papers::SaleNumber;
 use crate::turn::Turn;
 
@@ -46,6 +47,29 @@ impl Wallet {
     /// A sale with this number has been saved, so a payment for it counts in the day whatever its stamp says.
     pub fn note_sale(&mut self, seller: MemberId, number: SaleNumber) {
         self.purse_of_mut(seller).into_iter().for_each(|purse| purse.note_sale(number));
+    }
+
+    /// Keys in a payment that was waiting on a shelf, as `request`. It is paid only if the history shows that it was not.
+    pub fn pay_shelved(
+        &mut self,
+        turn: &mut Turn,
+        request: RequestId,
+        shelved: Shelved,
+    ) -> Result<(), PayError> {
+        if self.purses.iter().any(|purse| purse.payer.payments().get(request).is_some()) {
+            return Err(PayError::NumberReused);
+        } else if !turn.charter.is_member(shelved.purchase().payee) {
+            return Err(PayError::UnknownPayee);
+        }
+        let purse = self.purse_of_mut(shelved.purchase().payer).ok_or(PayError::NotOurMember)?;
+        if !purse.payer.has_passed(&shelved) {
+            return Err(PayError::NotCaughtUp);
+        }
+        purse.tend_day(turn);
+        purse.payer.key_in_shelved(&mut turn.context(), request, shelved);
+        purse.release_doubtful_refunds(turn);
+        self.handle_timeout(turn);
+        Ok(())
     }
 
     /// The member's refunds, whichever device made them.

@@ -24,6 +24,10 @@ pub enum PayError {
     MayBeRefunded,
     #[error("that is more than is left of the payment: refund less")]
     RefundTooLarge,
+    #[error(
+        "this handset has yet to catch up with the account, so it cannot tell whether that was paid: ask again once the balance is checked"
+    )]
+    NotCaughtUp,
 }
 
 /// Why a payment was refused, as things stood then.

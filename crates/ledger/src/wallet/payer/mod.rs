@@ -14,6 +14,7 @@
 //! Where the member may have made a request again on another device, this one asks them (`holding.rs`).
 //! A client's repeat of a request that the disk has lost is found in the history (`tracing.rs`).
 
+pub(super) mod again;
 mod bypassing;
 mod catching_up;
 mod claiming;

@@ -33,6 +33,18 @@ pub struct Trace {
     pub(super) is_doubtful: bool,
 }
 
+impl Trace {
+    /// For a request that was pending on a disk which had not passed these numbers.
+    pub(super) fn of_pending(numbers: core::ops::Range<Seq>, epoch: Epoch, is_doubtful: bool) -> Self {
+        Self { was_pending: true, from: numbers.start, until: numbers.end, epoch, is_doubtful }
+    }
+
+    /// The first number that is left to read, and the epoch before it.
+    pub(super) fn start(self) -> (Seq, Epoch) {
+        (self.from, self.epoch)
+    }
+}
+
 impl Payer {
     /// The order of an earlier try at this request and its date, if the device has seen one.
     pub fn first_try(&self, request: RequestId, purchase: &Purchase) -> Option<(Order, Time)> {

@@ -92,7 +92,7 @@ impl Purse {
         self.release_doubtful_refunds(turn);
     }
 
-    pub(super) fn release_doubtful_refunds(&mut self, turn: &mut Turn) {
+    pub(in crate::wallet) fn release_doubtful_refunds(&mut self, turn: &mut Turn) {
         let doubtful = self.payer.payments().open().filter(|(_, it)| {
             it.stage != Stage::Held
                 && (self.may_refund_twice(&it.purchase)

@@ -5,6 +5,7 @@ mod guests;
 mod late_backups;
 mod recovery;
 mod repeats;
+mod shelved_payments;
 mod takeovers;
 
 use harrow_base::disk::Disk;
