@@ -17,10 +17,24 @@ test("after a part payment the button asks for the rest", async ({ valley }) => 
   expect(await buttons(ada).textContent()).toBe("Pay 3.00");
   await inspect(ada, "request-part");
   await follow(ada, "Pay 3.00");
-  await expect(ada.getByText(`Sale ${number}`)).toBeVisible();
+  await expect(ada.getByText(new RegExp(`Sale .*${String(number).slice(-4)}`))).toBeVisible();
   await press(ada, "Pay 3.00");
   await expect(heading(ada, "Paid")).toBeVisible();
   expect((await valley.api("Bruno", "/v1/sales/1")).body).toMatchObject({ state: "paid", over: 0 });
+  expect((await valley.api("Bruno", "/v1/texts")).body).toHaveLength(1);
+});
+
+test("the button asks for less as others pay, and goes once they have paid it all", async ({ valley }) => {
+  const number = await ask(valley, 800);
+  const ada = await valley.open("Ada", "chat?name=Bruno");
+  await valley.cli("Edith", ["pay", "Bruno", "3", "--sale", number, "--wait"]);
+  await expect(buttons(ada)).toHaveText("Pay 5.00");
+  await valley.cli("Hugo", ["pay", "Bruno", "6", "--sale", number, "--wait"]);
+  await restartWithClockBack(valley, "Bruno", 0);
+  await expect(buttons(ada)).toHaveCount(0);
+  await inspect(ada, "request-paid-by-others");
+  expect((await valley.api("Bruno", "/v1/texts")).body.map(({ body }) => body.split(" (")[0]))
+    .toEqual(["Please pay 8.00", "Someone else has paid 3.00 of 8.00", "Someone else has paid 8.00 of 8.00"]);
 });
 
 test("a request warns of a payment by name, and has no button once it has lapsed", async ({ valley }) => {

@@ -24,6 +24,7 @@ pub mod recent;
 mod redirect;
 mod refunds;
 pub mod relay;
+pub(crate) mod requests;
 mod sales;
 pub mod steward;
 mod text_lists;

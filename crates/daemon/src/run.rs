@@ -147,6 +147,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     );
     crate::radio_watch::start(handle.clone(), cure)?;
     crate::retired_keys::watch(folder.clone(), handle.clone())?;
+    api::requests::watch(handle.clone())?;
     let pins = Pins::load(folder)?.into();
     let household = api::Household {
         handle,

@@ -9,6 +9,8 @@ import { next, obstacles, plan } from "./plan.js";
 
 const TONES = { copes: "good", tight: "waiting", overloaded: "bad" };
 
+export const headline = (verdict) => h(`p.note.${TONES[verdict.outlook]}`, {}, verdict.headline);
+
 const names = (list) => theirs(list.join(", "));
 
 const ward = ({ villages, members, witnesses }) =>
@@ -29,7 +31,7 @@ function weakPlaces({ faint, losses }) {
 }
 
 const review = ({ members, wards, plan: advice }) => [
-  h(`p.note.${TONES[advice.verdict.outlook]}`, {}, advice.verdict.headline),
+  headline(advice.verdict),
   h("small", {}, `Links are guessed from distances. With every vacancy filled there are ${plural(members, "member")}, and a busy hour has about ${plural(advice.payments, "payment")}.`),
   advice.verdict.reasons.map((reason) => h("p", {}, theirs(reason))),
   h("h2", {}, "Weak places"),

@@ -1,10 +1,10 @@
 // The last step: the steward's own words, the founding, and what to do with the folders that it makes.
 
 import { get, post } from "../shared/api.js";
-import { action, h, theirs } from "../shared/dom.js";
+import { action, h, sentence, theirs } from "../shared/dom.js";
 import { go, link } from "../shared/shell.js";
 import { teachWords } from "../shared/words.js";
-import { refusal } from "./check.js";
+import { headline, refusal } from "./check.js";
 import { next, plan } from "./plan.js";
 
 const code = (path) => h("code", {}, path);
@@ -31,9 +31,15 @@ async function rehearsing() {
 function founding() {
   const { terms, members } = plan.proposal;
   const hasApplied = members.some(({ name, application }) => name === terms.steward && application);
+  const step = h("div.stack", { role: "status" }, h("p.note", {}, "Checking the plan first. A large valley takes a few minutes."));
+  const offer = (finding, label = "Found the exchange", look = ".plain") =>
+    step.replaceChildren(finding, action(label, () => (hasApplied ? foundWith().then(() => location.reload()) : go("account")), look));
+  get("/v1/review").then(
+    ({ plan: { verdict } }) => offer(headline(verdict), ...(verdict.outlook === "overloaded" ? ["Found it, though it will not cope", ".danger"] : [])),
+    (error) => offer(h("p.problem", {}, sentence(error))));
   return h("section.card", {}, h("h2", {}, "Found it for real"),
     h("p", {}, "Makes the keys, and a folder for each relay and handset. The villages, the wards and the currency cannot be changed afterwards."),
-    action("Found the exchange", () => (hasApplied ? foundWith().then(() => location.reload()) : go("account")), ".plain"));
+    step);
 }
 
 function lacking({ terms, members }) {

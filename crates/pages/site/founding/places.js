@@ -2,7 +2,7 @@
 
 import { post } from "../shared/api.js";
 import { action, announce, badge, choice, field, form, h, show, showEach, svg, theirs } from "../shared/dom.js";
-import { plural } from "../shared/format.js";
+import { plainDigits, plural } from "../shared/format.js";
 import { SHAPES, steadyMap } from "../shared/map.js";
 import { importer } from "../shared/sheets.js";
 import { change, foundedNote, next, obstacles, ofKind, plan } from "./plan.js";
@@ -12,7 +12,7 @@ const KINDS = { relay: "Relay", village: "Village", market: "Market" };
 const shape = (kind) => svg("svg", { class: `key place ${kind}`, viewBox: "-9 -9 18 18", "aria-hidden": "true" }, svg("path", { d: SHAPES[kind] }));
 
 function kilometres(typed, name) {
-  const text = typed[name].trim().replace(",", ".").replace("−", "-");
+  const text = plainDigits(typed[name]).replace(",", ".").replace("−", "-");
   if (!text || !Number.isFinite(Number(text))) throw new Error(`${name}: tap the map, or give both distances in kilometres, like 1.5`);
   return Number(text);
 }

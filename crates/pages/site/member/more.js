@@ -36,7 +36,7 @@ export async function more() {
     audits && card("Your time as the steward", "Give the records to the new steward, who adds them under Audit. Nobody else can open them.",
       h("div.stack", {}, action("Save the desk’s records", () => download("desk-records", "/v1/steward/records"), ".plain"), audits.toReversed().map(keptAudit))),
     me.hasPin
-      ? card("PIN", "The handset locks after five idle minutes, except at the till.", way("pin", "Change my PIN"))
+      ? card("PIN", "Your PIN is set. The handset locks after five idle minutes, except at the till.", way("pin", "Change my PIN"))
       : card("PIN", "You have no PIN, so whoever picks up this handset can read and spend.", way("pin", "Choose a PIN")),
     card("Sound", "A chime when a text or a payment comes, while these pages are open and unlocked.", soundSwitch()),
     card("Phones", "Only the phones that are paired with this handset can open it.", way("phones", "Pair or unpair a phone")),

@@ -3,7 +3,7 @@
 import { freshId, post, unanswered } from "../shared/api.js";
 import { withCounter } from "../shared/counter.js";
 import { field, form, h, theirs } from "../shared/dom.js";
-import { duration, money, readMoney } from "../shared/format.js";
+import { duration, money, readMoney, shortNumber } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { avatar, me } from "./me.js";
@@ -100,7 +100,7 @@ export async function confirm(values) {
     refresh,
     body: [
       h("div.card.centred", {}, h("span.soft", {}, "You are paying"), h("p.figure", {}, money(amount)), greet(payee), note && h("p", {}, theirs(note)),
-        sale != null && h("small", {}, `Sale ${sale}`)),
+        sale != null && h("small", {}, `Sale ${shortNumber(sale)}`)),
       warning,
       frozen && h("p.note.bad", {}, "The steward has frozen your key, so this will probably be refused. Ask them to thaw it, or to move your account to a new one."),
       checked && !frozen && amount > room && h("p.note.waiting", {}, `That is more than the ${money(room)} that you have left, so it will probably be refused.`),

@@ -2,7 +2,7 @@
 
 import { freshId, get, post } from "../shared/api.js";
 import { action, announce, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
-import { dateOf, money, plural, readMoney } from "../shared/format.js";
+import { dateOf, money, plural, readMoney, shortNumber } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
 import { unlessLeft, wasLeft } from "./door.js";
 import { ZONE, exportStatement, me, personRow, time } from "./me.js";
@@ -66,7 +66,7 @@ const MAY_BE_INCOMPLETE = "This total may be short: the handset may have no reco
 function waitingSale({ id, number, server, amount, customer, order_from, may_be_paid, owed, at_s }) {
   const who = order_from ?? customer;
   return h("li", {}, h("a", { href: link("sale", { id }) }, h("span.sum", {}, money(amount)), h("small", {}, who ? theirs(who) : time(at_s)),
-    h("small.whole", {}, `No. ${number}`), server && h("small", {}, theirs(server)),
+    h("small.whole", {}, `No. ${shortNumber(number)}`), server && h("small", {}, theirs(server)),
     (order_from || may_be_paid) && h("small.ordered", {}, may_be_paid ? "May be paid" : "Order in hand"),
     owed < amount && h("small.ordered", {}, `Only ${money(amount - owed)} paid`)));
 }

@@ -5,7 +5,7 @@
 
 const QUORUM = 5;
 
-export const TOO_BUSY = "The relays are busy, which is probably the reason. They are too busy for your witnesses to be called one by one.";
+export const TOO_BUSY = "The relays have a queue: they are busy, or cannot reach some of the others. So your witnesses cannot be called one by one just now.";
 
 /** @param {Witnesses} found */
 export function rollCall({ calling, answered, silent }) {

@@ -31,6 +31,9 @@ export function readMoney(typed, name = "amount") {
   return Number(units + cents.padEnd(2, "0"));
 }
 
+/** A sale's number has up to 15 digits, and its end is enough to tell one ticket from the next. */
+export const shortNumber = (number) => String(number).replace(/^\d{2,}(\d{4})$/, "…$1");
+
 export const plural = (count, thing) => `${count.toLocaleString("en")} ${thing}${count === 1 ? "" : "s"}`;
 
 export function duration(seconds) {

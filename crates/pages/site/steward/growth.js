@@ -3,7 +3,7 @@
 import { get, post } from "../shared/api.js";
 import { valuesIn } from "../shared/code.js";
 import { action, choice, field, form, h, show, theirs } from "../shared/dom.js";
-import { money, plural, readMoney } from "../shared/format.js";
+import { money, plainDigits, plural, readMoney } from "../shared/format.js";
 import { steadyMap } from "../shared/map.js";
 import { go, link } from "../shared/shell.js";
 import { followList } from "./admit.js";
@@ -11,9 +11,12 @@ import { SLIP, amend, desk } from "./desk.js";
 
 const MEMBERS = { back: link("members"), tab: "members" };
 
+const LABELS = { count: "How many more", x_km: "East, km", y_km: "North, km" };
+
 function readNumber(typed, name, pattern, example) {
-  if (!pattern.test(typed.trim())) throw new Error(`${name}: that is not a number that can be used: type one like ${example}`);
-  return Number(typed);
+  const text = plainDigits(typed).replace(",", ".").replace("−", "-");
+  if (!pattern.test(text)) throw new Error(`${name}: “${LABELS[name]}” is not a number that can be used: type one like ${example}`);
+  return Number(text);
 }
 
 function room() {
@@ -22,7 +25,7 @@ function room() {
     h("p", {}, "Make room some days before it is needed, so that every handset has heard of it by then."),
     form(({ home, count }) => amend("room", { home, count: readNumber(count, "count", /^\d{1,4}$/, "10") }),
       choice("Village", "home", spots),
-      field("How many more", { name: "count", inputmode: "numeric", value: 10 }, `The whole exchange can take ${desk.room_left} more.`),
+      field(LABELS.count, { name: "count", inputmode: "numeric", value: 10 }, `The whole exchange can take ${desk.room_left} more.`),
       h("button", {}, "Make room")),
   ];
   return { title: "Make room", ...MEMBERS, body };
@@ -79,7 +82,7 @@ async function newRelayForm() {
   const km = (typed, name) => readNumber(typed[name], name, /^-?\d+(\.\d+)?$/, "3.2");
   const submit = (typed) => amend("add-relay", { name: typed.name.trim(), x_km: km(typed, "x_km"), y_km: km(typed, "y_km"), card: typed.card });
   const element = form(submit,
-    h("div.pair", {}, field("East, km", { name: "x_km" }), field("North, km", { name: "y_km" })),
+    h("div.pair", {}, field(LABELS.x_km, { name: "x_km" }), field(LABELS.y_km, { name: "y_km" })),
     field("Name", { name: "name" }),
     field("The relay's slip", { name: "card", ...SLIP }, "What “harrow keys relay” printed on it, beginning with “relay:”. Afterwards, give the relay the charter from the Log."),
     h("button", {}, "Add the relay"));
