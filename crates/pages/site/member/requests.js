@@ -7,7 +7,7 @@ import { link } from "../shared/shell.js";
 import { me, stateBadge, time } from "./me.js";
 
 /** @typedef {import("./paid.js").Made & { refunded?: number }} Made */
-/** @typedef {{ body: string, at_s: number, progress?: string }} Text */
+/** @typedef {{ body: string, at_s: number, written_s?: number | null, progress?: string }} Text */
 /** @typedef {ReturnType<typeof standingOf>} Standing */
 
 const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*?))? \(sale (\d{1,16})\)$/s;
@@ -25,7 +25,7 @@ export const isRequest = ({ progress, body }) => !progress && REQUEST.test(body)
  * @param {string[]} heard
  * @param {Made[]} payments
  */
-export function standingOf({ body, at_s }, heard, payments) {
+export function standingOf({ body, at_s, written_s }, heard, payments) {
   const [, price, note, sale] = body.match(REQUEST) ?? [];
   const [amount, now_s] = [readMoney(price), me.account.now_s];
   const standing = payments.filter(({ state }) => ["pending", "completed", "unreceipted"].includes(state));
@@ -38,7 +38,7 @@ export function standingOf({ body, at_s }, heard, payments) {
   return {
     note, sale, given,
     owed: heard.includes(`Cancelled: do not pay ${price} (sale ${sale})`) ? 0 : Math.max(0, amount - given - byOthers),
-    hasLapsed: now_s - at_s > SALE_LIFE_S,
+    hasLapsed: now_s - (written_s ?? at_s) > SALE_LIFE_S,
     state: parts.find((made) => made.amount === amount && !isFromBefore(made))?.state,
     earlier_s: forSale.findLast((made) => made.amount === amount && isFromBefore(made))?.keyed_s,
     byName_s: standing.findLast((made) => made.sale == null && made.amount === amount && !isFromBefore(made))?.keyed_s,
