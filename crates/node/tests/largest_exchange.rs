@@ -333,6 +333,15 @@ fn whatever_goes_with_a_batch_fits_in_a_parcel() {
     assert!(bytes <= Parcel::BYTES_MAX, "{bytes}");
 }
 
+/// These tests take a refund's order for the longest.
+#[test]
+fn no_sale_makes_an_order_longer_than_a_refund_can() {
+    let order = Order::plain(MEMBER, 0, Deed::Pay { payee: MEMBER, amount: 1.try_into().unwrap() });
+    let length = |paid_for| Order { paid_for, ..order }.to_bytes(&CHARTER).len();
+    let longest = (0..50).map(|bits| length(PaidFor::Sale(SaleNumber((1 << bits) - 1)))).max();
+    assert!(longest <= Some(length(PaidFor::Refund(u32::MAX))));
+}
+
 #[test]
 fn a_piece_of_history_fits_in_a_parcel() {
     let seq = 1_000_000;

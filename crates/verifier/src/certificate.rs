@@ -148,8 +148,8 @@ fn options(bits: &mut Bits, order: &mut Order) -> Result<bool> {
 }
 
 fn long_sale(bits: &mut Bits) -> Result<u64> {
-    let sale = if bits.flag()? { (1 << 49) + bits.fixed(48)? } else { bits.number(27, 1 << 49)? };
-    ensure!(sale >= 1 << 16, "a sale's number is too small for its form");
+    let sale = if bits.flag()? { bits.fixed(50)? } else { bits.number(27, u64::MAX)? };
+    ensure!((1 << 16..3 << 48).contains(&sale), "a sale's long number is out of range");
     Ok(sale)
 }
 

@@ -4,7 +4,7 @@
 //! `wallet/leases.rs` has the rule that keeps leased numbers apart.
 
 use harrow_base::Time;
-use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_base::bits::{Malformed, Reader, Writer, number_bits};
 use harrow_charter::{Amount, Charter};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,7 @@ impl SaleNumber {
     const TAGS: u64 = 1 << 15;
     const LEASED: u64 = 1 << 16;
     const DRAWN: u64 = 1 << 49;
+    const BITS: u32 = 50;
     pub(super) const DRAWN_BITS: u32 = 48;
     /// The Golomb order that suits a leased number whose lane and ordinal are 0.
     const LEASED_ORDER: u32 = 27;
@@ -83,19 +84,14 @@ impl SaleNumber {
 
 impl Wire for SaleNumber {
     fn emit(&self, to: &mut Writer, _: &Charter) {
-        to.flag(self.is_drawn());
-        if self.is_drawn() {
-            to.fixed(self.0, Self::DRAWN_BITS)
-        } else {
-            to.number(self.0, Self::LEASED_ORDER)
-        }
+        let is_long = number_bits(self.0, Self::LEASED_ORDER) > Self::BITS;
+        to.flag(is_long);
+        if is_long { to.fixed(self.0, Self::BITS) } else { to.number(self.0, Self::LEASED_ORDER) }
     }
 
     fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
-        if from.flag()? {
-            return from.fixed(Self::DRAWN_BITS).map(Self::drawn);
-        }
-        Some(Self(from.number(Self::LEASED_ORDER)?)).filter(|it| !it.is_drawn()).ok_or(Malformed)
+        let number = if from.flag()? { from.fixed(Self::BITS) } else { from.number(Self::LEASED_ORDER) }?;
+        number.try_into().map_err(|_| Malformed)
     }
 }
 
