@@ -214,6 +214,28 @@ test("with fifty sales waiting the till shows them all, and one can be cancelled
   await expect(heading(bruno, "49 not paid yet")).toBeVisible();
 });
 
+test("a busy till takes a lease, sells at once after a crash, and its open sales of one price are each paid by their own payment", async ({ valley }) => {
+  const numbers = [];
+  const sell = async () => {
+    const { status, body } = await valley.api("Bruno", "/v1/sales", { id: numbers.length, amount: 450 }).catch(() => ({}));
+    return status === 200 ? numbers.push(body.number) && body.number : NaN;
+  };
+  const [DRAWN, ids] = [2 ** 49, []];
+  for (let life = 0; life < 2; life++) {
+    await expect.poll(sell).toBeGreaterThanOrEqual(DRAWN);
+    ids.push(numbers.length - 1);
+    await expect.poll(sell).toBeLessThan(DRAWN);
+    await sell();
+    ids.push(numbers.length - 1);
+    await restartWithClockBack(valley, "Bruno", 0);
+  }
+  expect(new Set(numbers).size).toBe(numbers.length);
+  for (const id of ids) await valley.cli("Ada", ["pay", "Bruno", "4.50", "--sale", numbers[id], "--wait"]);
+  const { paid } = (await valley.api("Bruno", "/v1/till")).body;
+  expect(paid.map(({ id, state }) => [id, state]).reverse()).toEqual(ids.map((id) => [id, "paid"]));
+  expect((await valley.api("Ada", "/v1/payments", { id: 1, payee: "Bruno", amount: 1, sale: 2 ** 52 })).status).toBe(422);
+});
+
 test("a sale is paid and counted today whichever way the till's clock is wrong, and a refused one is not opened", async ({ valley }) => {
   const sell = async (id) => (await valley.api("Bruno", "/v1/sales", { id, amount: 450 })).body;
   const pay = async ({ id, number }) => {

@@ -170,15 +170,18 @@ class Client:
 
 
 def upgrade(valley: Valley) -> None:
-    """One payment has its certificate and awaits the payee, one has four votes, and one is keyed in after the relays' upgrade."""
+    """One payment has its certificate and awaits the payee, one has four votes, and one is keyed in after the relays' upgrade.
+    Each of the first two is for a sale, and a third sale is paid only after the upgrade."""
     ann, bob, cat, farm = (valley.handsets[name] for name in ("ann", "bob", "cat", "farm"))
     relays = list(valley.relays.values())
+    sales = [(seller, seller.sell(amount)) for seller, amount in [(cat, 1200), (ann, 1300), (bob, 1500)]]
+    numbers = [sale["number"] for _, sale in sales]
     cat.kill()
-    payments = [(ann, "ann", ann.pay("cat", 1200), cat, 1200)]
+    payments = [(ann, "ann", ann.pay("cat", 1200, sale=numbers[0]), cat, 1200)]
     texts = [(ann, ann.text("cat", "before"))]
     valley.stage("the quorum signs", lambda: ann.find("payments", amount=1200, waiting="receipt"))
     together(Node.pause, relays[4:])
-    payments.append((bob, "bob", bob.pay("ann", 1300), ann, 1300))
+    payments.append((bob, "bob", bob.pay("ann", 1300, sale=numbers[1]), ann, 1300))
     valley.sleep(300)
 
     valley.harrow = valley.latest_harrow
@@ -190,11 +193,13 @@ def upgrade(valley: Valley) -> None:
     valley.sleep(600)
     together(Node.restart, [ann, bob, farm])
     cat.start()
+    payments.append((ann, "ann", ann.pay("bob", 1500, sale=numbers[2]), bob, 1500))
 
     for payer, member, id, payee, amount in payments:
         ends(valley, payer, id, "completed", member=member)
         takes(valley, payee, amount)
         assert [it["amount"] for it in payee.listed("takings")].count(amount) == 1
+    valley.stage("the sales are paid", lambda: all(seller.insist("GET", f"/v1/sales/{it['id']}")["state"] == "paid" for seller, it in sales))
     valley.stage("the texts are delivered", lambda: all(sender.find("texts", id=id, delivered=True) for sender, id in texts))
     assert [it["body"] for it in cat.insist("GET", "/v1/inbox")] == ["before", "during"]
 

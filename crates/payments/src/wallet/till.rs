@@ -338,11 +338,11 @@ impl Till {
             may_be_refunded: self.suspicion.may_have_paid(order.payer)
                 && (is_old || !self.suspicion.is_cleared(ward)),
         };
-        // Beside an earlier release's tag, a link says that the payment is being made now. What backfill brings from the
-        // relays may be an old payment, or another handset's, of a sale with the same tag.
+        // A link says that the payment is being made now. What backfill brings from the relays may be one that a lost day has
+        // counted, or that paid another sale with an earlier release's tag.
         let is_since_start = Stamp::at(turn.carrier.date(self.started_at)) <= stamp;
         let is_asked_after = drawer.shortfall.note_arrival((order.payer, order.seq));
-        if order.paid_for.sale().is_some_and(SaleNumber::is_unique)
+        if order.paid_for.sale().is_some_and(SaleNumber::is_unique) && !labels.is_recovered
             || is_since_start && (is_asked_after || !matches!(heard.from, Address::Relay(_)))
         {
             self.links.imply(turn.writes(), order, arrived);

@@ -8,7 +8,7 @@ use harrow_charter::MemberId;
 use harrow_ledger::papers::SaleNumber;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::pairing::{Booking, DayLine, Entry, SALES, Sale, Till};
-use harrow_payments::wallet::{Origin, PaidFor, SaleOpening, Tick, midnight_before};
+use harrow_payments::wallet::{Origin, PaidFor, SaleOpening, SaleTerms, Tick, midnight_before};
 
 use super::books::{nets, stall};
 use super::shelves::add_backup;
@@ -92,6 +92,20 @@ fn a_blank_till_cannot_tell_that_a_request_is_unpaid_until_it_has_its_takings() 
         exchange.settle();
         assert_eq!(states(&mut exchange)[&1], due);
     }
+}
+
+#[test]
+fn a_sale_that_the_lost_handset_saw_paid_is_paid_and_does_not_count_on_the_day_of_the_restore() {
+    let mut exchange = stall();
+    let sale = exchange.ring_up(SaleTerms::new(RequestId(1), BEN, amount(PRICE)));
+    let sale = save(&mut exchange, sale);
+    let backup = exchange.copy_disk(BEN);
+    pay_for(&mut exchange, ANN, &sale, PRICE);
+    exchange.wait_s(2 * DAY_S);
+    exchange.restart_from(handset(BEN), noticed(backup));
+    exchange.wait_s(3600);
+    assert_eq!(states(&mut exchange)[&1], State::Paid);
+    assert!(counted(&mut exchange).values().all(|&day| day < midnight_before(exchange.now)));
 }
 
 #[test]
