@@ -159,8 +159,8 @@ impl Keeper {
             };
             let Some(feed) = feed else {
                 self.look_for_held_soon();
-                let texts = self.confirm_held_texts().await;
-                if matches!((texts, translate::confirm_held(&self.client).await), (Ok(false), Ok(false))) {
+                self.mend_restored().await.ok();
+                if matches!(translate::confirm_held(&self.client).await, Ok(false)) && !self.is_restored() {
                     self.held_look_at = None;
                 }
                 continue;
@@ -176,18 +176,23 @@ impl Keeper {
         }
     }
 
-    /// Only a disk that has been put back can hold a text.
-    async fn confirm_held_texts(&self) -> Result<bool, ClientError> {
-        let played = &self.script.steps[..self.played];
-        if !played.iter().any(|(_, step)| matches!(step, Step::Restore)) {
-            return Ok(false);
+    fn is_restored(&self) -> bool {
+        self.script.steps[..self.played].iter().any(|(_, step)| matches!(step, Step::Restore))
+    }
+
+    /// Only a disk that has been put back can hold a text or stand down. The texts come first, or they would be given up.
+    async fn mend_restored(&self) -> Result<(), ClientError> {
+        if !self.is_restored() {
+            return Ok(());
         }
+        let played = &self.script.steps[..self.played];
         let lost_at = played.iter().rposition(|(_, step)| matches!(step, Step::Destroy)).unwrap_or(0);
         let old = played[..lost_at].iter().filter_map(|(_, step)| match step {
             Step::Request(harrow_node::Request::Text(id, _)) => Some(*id),
             _ => None,
         });
-        translate::confirm_held_texts(&self.client, &Vec::from_iter(old)).await
+        translate::confirm_held_texts(&self.client, &Vec::from_iter(old)).await?;
+        translate::take_back(&self.client).await
     }
 
     fn look_for_held_soon(&mut self) {
@@ -238,7 +243,7 @@ impl Keeper {
                 }
                 self.look_for_held_soon();
                 // A new text would give up any that is held. If the handset is still starting, none is.
-                self.confirm_held_texts().await.ok();
+                self.mend_restored().await.ok();
                 let (charter, request) = (&self.stage.scenario.charter.clone(), &request);
                 self.call(|client| async move { translate::key_in(&client, charter, request).await }).await?;
             }

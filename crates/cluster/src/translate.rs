@@ -29,6 +29,7 @@ pub async fn key_in(client: &Client, charter: &Charter, request: &Request) -> Re
         }
         Request::Confirm(RequestId(id)) => client.confirm(id).await.map(drop),
         Request::ConfirmText(RequestId(id)) => client.confirm_text(id).await.map(drop),
+        Request::TakeBack(member) => client.take_back(&name(member)).await.map(drop),
         Request::Release(RequestId(id)) => match client.release(id).await {
             // The handset has forgotten the payment, so nothing happens.
             Err(ClientError::Refused { status: NOT_FOUND, .. }) => Ok(()),
@@ -60,14 +61,22 @@ pub async fn confirm_held(client: &Client) -> Result<bool, ClientError> {
 }
 
 /// The member still means a text that is held, unless it is one of the `old`, which they wrote on a handset that they have
-/// since lost. Says whether any other is waiting.
-pub async fn confirm_held_texts(client: &Client, old: &[RequestId]) -> Result<bool, ClientError> {
+/// since lost.
+pub async fn confirm_held_texts(client: &Client, old: &[RequestId]) -> Result<(), ClientError> {
     let mut texts: Vec<forms::Outgoing> = client.get("/v1/texts").await?;
     texts.retain(|it| !it.delivered && !it.overtaken && !old.contains(&RequestId(it.id)));
     for held in texts.iter().filter(|it| it.held) {
         client.confirm_text(held.id).await?;
     }
-    Ok(!texts.is_empty())
+    Ok(())
+}
+
+/// A handset stands down if it is put back to before its own takeover. It is its members' only one, so they take it back.
+pub async fn take_back(client: &Client) -> Result<(), ClientError> {
+    for balance in client.balances().await?.iter().filter(|it| it.amount.is_none()) {
+        client.take_back(&balance.member).await?;
+    }
+    Ok(())
 }
 
 pub fn member(charter: &Charter, name: &str) -> Result<MemberId> {

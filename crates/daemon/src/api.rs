@@ -27,6 +27,7 @@ pub mod relay;
 pub(crate) mod requests;
 mod sales;
 pub mod steward;
+mod tenure;
 mod text_lists;
 pub mod texts;
 mod till;

@@ -49,8 +49,11 @@ impl Client {
     }
 
     pub async fn account(&self, member: &str) -> Result<Account, ClientError> {
-        let member = String::from_iter(form_urlencoded::byte_serialize(member.as_bytes()));
-        self.get(&format!("/v1/account?member={member}")).await
+        self.get(&for_member("/v1/account", member)).await
+    }
+
+    pub async fn take_back(&self, member: &str) -> Result<Account, ClientError> {
+        self.post(&for_member("/v1/account/take-back", member), &()).await
     }
 
     pub async fn inbox(&self) -> Result<Vec<Incoming>, ClientError> {
@@ -100,6 +103,10 @@ impl Client {
     pub fn visit(&self) -> Visit {
         Visit { folder: self.0.clone(), session: None }
     }
+}
+
+fn for_member(path: &str, member: &str) -> String {
+    format!("{path}?member={}", String::from_iter(form_urlencoded::byte_serialize(member.as_bytes())))
 }
 
 /// Requests on behalf of one member, or with no session, of whoever has no PIN.

@@ -2,6 +2,7 @@
 //! whatever order that came.
 
 use harrow_base::Time;
+use harrow_charter::Tenancy;
 
 use crate::Context;
 use crate::wallet::{Doubt, Finding, Payer, Takings, Views};
@@ -14,7 +15,8 @@ pub fn checked_at<'a>(
     wards: impl Iterator<Item = (&'a Takings, &'a TakingsEvidence)>,
 ) -> Option<Time> {
     // Until the takeover is certified, nothing stops the handset that was replaced from paying what it had pending.
-    let current_at = account.current_at(payer).filter(|_| !payer.is_behind());
+    let holds = matches!(payer.tenancy(), Tenancy::Holds(_));
+    let current_at = account.current_at(payer).filter(|_| holds && !payer.doubts_disk());
     wards.map(|(takings, evidence)| evidence.exact_at(takings)).chain([current_at]).min()?
 }
 

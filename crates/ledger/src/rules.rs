@@ -17,7 +17,6 @@ use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use harrow_base::Duration;
 use harrow_charter::{QUORUM, SEATS};
 use serde::{Deserialize, Serialize};
 
@@ -28,10 +27,6 @@ pub type Opener = u32;
 
 /// More witnesses than can be lying.
 pub const VOUCHERS: usize = SEATS - QUORUM + 1;
-
-/// An order's date spares the member a question about a request that they have made since. One that has waited this long is
-/// held whatever the date, so witnesses remember no longer when they saw an order settled.
-pub const DATES_BELIEVED: Duration = Duration::from_secs(900);
 
 /// Nobody votes in it, so a witness that has promised it has cast its last vote at the number.
 pub const LAST_ROUND: Round = Round::MAX;

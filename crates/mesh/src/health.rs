@@ -77,6 +77,10 @@ pub enum Trouble {
     RecordsLost {
         name: String,
     },
+    /// Another handset has taken this member's account over.
+    StoodDown {
+        name: String,
+    },
 }
 
 impl Trouble {
@@ -119,6 +123,7 @@ impl Trouble {
             Self::InDoubt { .. } => "doubts".into(),
             Self::Replaced => "replaced".into(),
             Self::KeyRetired { name } => ["key ", name].concat(),
+            Self::StoodDown { name } => ["stood down ", name].concat(),
             Self::Deadlock { name } => ["deadlock ", name].concat(),
             Self::RecordsLost { name } => ["records ", name].concat(),
         }
@@ -177,6 +182,12 @@ impl fmt::Display for Trouble {
                 out,
                 "The account of {name} has been moved to a new key, so it can neither pay nor receive here. \
                  Enter its recovery words again, under More or with `harrow recover`."
+            ),
+            Self::StoodDown { name } => write!(
+                out,
+                "Another handset has taken over the account of {name}, so this one takes no payments or texts, and its \
+                 balance is out of date. To use this one instead, press \"Use this handset\" or run \
+                 `harrow account --take-back`. If nobody in the household set up another, have the steward move the account to a new key."
             ),
             Self::Deadlock { name } => write!(
                 out,

@@ -1,6 +1,7 @@
 //! What a handset is asked, and what it shows.
 
 use harrow_base::RequestId;
+use harrow_charter::MemberId;
 use harrow_payments::wallet::{self, Outcome, PayError, Purchase, Taking};
 use harrow_post::{Text, TextError};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,8 @@ pub enum Request {
     Confirm(RequestId),
     /// And so is a text.
     ConfirmText(RequestId),
+    /// This handset is to hold the member's account again, if it has stood down.
+    TakeBack(MemberId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

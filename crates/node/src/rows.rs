@@ -12,6 +12,7 @@ use harrow_base::disk::{Damaged, Disk, Shelf, try_retain};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::wallet::crossing::next_number;
+use harrow_ledger::wallet::restoring::tenure;
 use harrow_payments::wallet::restoring as wallet;
 pub use harrow_payments::wallet::restoring::Placed;
 use harrow_post::rows as post;
@@ -164,8 +165,8 @@ pub fn add_backup(
     let writers = post::writers_beside(disk, &backup)?;
     let may_be_live = |member| may_be_live && !writers.contains(&member);
     let place = |member| {
-        let next_seq = next_number(member, &backup)?;
-        Ok((member, post::Place { goes_live: may_be_live(member), next_seq, ..post::Place::default() }))
+        let (tenure, next_seq) = (tenure(member, &backup)?, next_number(member, &backup)?);
+        Ok((member, post::Place { goes_live: may_be_live(member), tenure, next_seq }))
     };
     let mut places = post::owners(&backup)?.into_iter().map(place).collect::<Result<BTreeMap<_, _>, _>>()?;
     let placed = wallets::add(disk, &mut backup, may_be_live)?;

@@ -201,7 +201,6 @@ fn messages(charter: &Charter) -> Vec<Message> {
                 has_more: true,
                 claimed: u16::MAX,
                 stamps: vec![Stamp(u32::MAX)],
-                seen_settled: vec![Some(Stamp(u32::MAX))],
             },
             tag,
         },

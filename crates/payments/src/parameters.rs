@@ -208,6 +208,12 @@ pub mod history {
     pub const LISTING_GAP: Duration = Duration::from_secs(300);
     /// Between readings of the sum spent, for an account that may have a sum held back.
     pub const RECOUNT_GAP: Duration = Duration::from_secs(86_400);
+    /// A till that has had no word of its open number for so long asks one witness, in case it has been replaced.
+    pub const WATCH_GAP_OF_TILL: Duration = Duration::from_secs(86_400);
+    /// So does any handset whose balance is being looked at.
+    pub const WATCH_GAP_WHEN_SHOWN: Duration = Duration::from_secs(3600);
+    /// Between the readings that other members can prompt, by saying that the handset has been replaced.
+    pub const HINT_GAP: Duration = Duration::from_secs(240);
 }
 
 /// `wallet/visit.rs`

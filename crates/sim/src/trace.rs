@@ -48,6 +48,7 @@ impl<'a> Trace<'a> {
                 harrow_node::Request::Confirm(request) | harrow_node::Request::ConfirmText(request) => {
                     format!("is told to go on with {}", id(request))
                 }
+                harrow_node::Request::TakeBack(member) => format!("is told to take back {member:?}"),
                 harrow_node::Request::Release(request) => format!("is asked to release {}", id(request)),
             },
             Happening::Played(action) => format!("event {action:?}"),

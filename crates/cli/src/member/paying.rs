@@ -72,6 +72,9 @@ pub enum Command {
         /// Have the witnesses check the balance afresh. That takes some minutes, and waits for a market to end
         #[arg(long)]
         check: bool,
+        /// Use this handset again, after another has taken the account over. The other then stands down
+        #[arg(long, conflicts_with = "check")]
+        take_back: bool,
         #[command(flatten)]
         handset: Handset,
     },
@@ -130,8 +133,13 @@ pub async fn run(command: Command) -> Result<()> {
                 |all: &Vec<Balance>| Vec::from_iter(all.iter().map(|it| balance(it, now_s))).join("\n");
             handset.get("/v1/balances", words).await
         }
-        Command::Account { check: false, handset } => handset.get("/v1/account", account).await,
-        Command::Account { check: true, handset } => handset.post("/v1/account/check", &(), account).await,
+        Command::Account { take_back: true, handset, .. } => {
+            handset.post("/v1/account/take-back", &(), account).await
+        }
+        Command::Account { check: false, handset, .. } => handset.get("/v1/account", account).await,
+        Command::Account { check: true, handset, .. } => {
+            handset.post("/v1/account/check", &(), account).await
+        }
         Command::Witnesses(handset) => handset.report(&handset.visit(call_witnesses).await?, witnesses),
         Command::Statement { csv: false, since, shelf, handset } => {
             let path = with_query("/v1/statement", [("since_s", since), ("shelf", shelf)]);

@@ -14,7 +14,7 @@ use harrow_charter::stewardship::Membership;
 use harrow_ledger::papers::Order;
 use harrow_ledger::wallet::Held;
 use harrow_node::pairing::{Booking, Entry, Source};
-use harrow_node::{Handset, Notice, Outcome, Payment, Taking, Waiting};
+use harrow_node::{Handset, Notice, Outcome, Payment, Request, Taking, Waiting};
 use serde::{Deserialize, Serialize};
 
 use super::backups::shelves;
@@ -42,6 +42,8 @@ pub struct Account {
     pub checked_s: Option<f64>,
     /// A check is under way, or waits for the air to be quiet.
     pub checking: bool,
+    /// Another handset has taken the account over.
+    pub stood_down: bool,
     /// What the money is called. It may be empty.
     pub currency: String,
     pub credit_limit: u64,
@@ -67,21 +69,34 @@ pub struct Account {
 
 pub fn routes() -> Router<Arc<Household>> {
     Router::new()
-        .route("/v1/account", get(async |caller, listing| account(caller, listing, false).await))
-        .route("/v1/account/check", post(async |caller, listing| account(caller, listing, true).await))
+        .route("/v1/account", get(async |caller, listing| account(caller, listing, Wish::Look).await))
+        .route("/v1/account/check", post(async |caller, listing| account(caller, listing, Wish::Check).await))
+        .route(
+            "/v1/account/take-back",
+            post(async |caller, listing| account(caller, listing, Wish::TakeBack).await),
+        )
         .route("/v1/statement", get(async |caller, listing| statement(&caller, listing).await.map(Json)))
         .route("/v1/statement.csv", get(csv))
+}
+
+enum Wish {
+    Look,
+    Check,
+    TakeBack,
 }
 
 async fn account(
     caller: Caller,
     listing: Result<Query<Listing>, QueryRejection>,
-    checks: bool,
+    wish: Wish,
 ) -> Reply<Account> {
     let own = caller.own("member", listing?.member.as_deref())?;
     let ask = move |turn: Turn<Handset>| {
-        if checks {
-            turn.node.check_balance(own, turn.now);
+        match wish {
+            Wish::Look => turn.node.note_balance_shown(own, turn.now),
+            Wish::Check => turn.node.check_balance(own, turn.now),
+            Wish::TakeBack => (turn.node.handle_request(turn.now, Request::TakeBack(own)))
+                .map_err(|error| Problem::invalid(error.to_string()))?,
         }
         let charter = turn.node.charter();
         let (limit, frozen) = (charter.credit_limit(own), charter.is_frozen(own));
@@ -103,6 +118,7 @@ async fn account(
             balance,
             checked: turn.node.is_balance_checked(own),
             checked_s: turn.node.balance_checked_at(own).map(|at| at.as_secs_f64()),
+            stood_down: super::tenure::has_stood_down(turn.node, own),
             checking: turn.node.is_checking_balance(own),
             credit_limit: limit.hundredths(),
             pending,

@@ -74,10 +74,11 @@ async fn directory(caller: Caller) -> Json<Vec<String>> {
 async fn balances(caller: Caller) -> Reply<Vec<forms::Balance>> {
     let (members, sees, charter) = (caller.members(), caller.sees(), caller.charter());
     let ask = move |turn: Turn<Handset>| {
-        let seen = members.into_iter().filter(|&own| sees(own));
+        let seen = Vec::from_iter(members.into_iter().filter(|&own| sees(own)));
+        seen.iter().for_each(|&own| turn.node.note_balance_shown(own, turn.now));
         // After a start the disk may be old or empty, and this form has no room for "not yet checked".
         let checked = |own| turn.node.balance(own).zip(turn.node.balance_checked_at(own));
-        seen.map(|own| forms::Balance::new(&charter, own, checked(own))).collect()
+        seen.into_iter().map(|own| forms::Balance::new(&charter, own, checked(own))).collect()
     };
     Ok(Json(caller.handle.ask(ask).await?))
 }

@@ -55,6 +55,7 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
             let is_same = (it.seller, it.amount, it.customer, &it.note) == (seller, amount, customer, &note);
             return if is_same { Ok(()) } else { Err(taken(id)) };
         }
+        super::tenure::check_holds(turn.node, seller)?;
         let novelty = if form.start == Some(turn.start) { Novelty::New } else { Novelty::MayBeRepeat };
         let terms = SaleTerms { id, seller, amount, customer: customer.map(|it| (it, novelty)), note };
         let sale = turn.node.open_sale(turn.now, terms).ok_or_else(|| key_is_gone("seller"))?;

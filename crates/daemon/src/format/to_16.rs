@@ -2,8 +2,10 @@
 
 mod merges;
 mod text_tenures;
+mod titles;
 mod verdicts;
 
 use super::Rewrite;
 
-pub const REWRITES: &[Rewrite] = &[text_tenures::give_first_tenure, merges::end_merges, verdicts::save];
+pub const REWRITES: &[Rewrite] =
+    &[text_tenures::give_first_tenure, merges::end_merges, verdicts::save, titles::give_titles];

@@ -39,7 +39,7 @@ const HANDSET: Table = &[
     (OwnPin, "GET", "backup shelves charter phones upgrade"),
     (OwnPin, "POST", "payments payments/{id}/release payments/{id}/confirm refunds till/end-day zone"),
     (OwnPin, "POST", "texts texts/{id}/confirm texts/move muted account/check witnesses/call"),
-    (OwnPin, "POST", "shelves/{shelf}/payments/{id}/again"),
+    (OwnPin, "POST", "shelves/{shelf}/payments/{id}/again account/take-back"),
     (OwnPin, "POST", "backup loss/dismiss phones/invitation phones/{number}/unpair upgrade"),
     (StewardsPin, "GET", "steward steward/members steward/members.csv steward/expected steward/relays"),
     (StewardsPin, "GET", "steward/readiness steward/audit steward/audits steward/journal succession"),

@@ -117,7 +117,7 @@ fn a_handset_does_not_start_from_a_row_that_names_a_member_whom_its_charter_lack
         let sale = SALES.load::<Vec<_>>(&payees).unwrap().remove(0).1;
         let sale = Sale { seller: own, customer: Some(member), ..sale };
         let taking = payees.iter().find(|(key, _)| key[0] == 0x23).unwrap().1;
-        let account = |last: &Certificate| (1, 0, 0, 0, Some(last.clone()), 0, 0, 0, 0, 0);
+        let account = |last: &Certificate| (1, 0, 0, Some(last.clone()), 0, 0, 0, 0, 0);
         let delivery = |order: Order, certificate: &Certificate| (order, certificate.clone(), 0, 0);
         let accounts = Totals { accounts: [(member, Default::default())].into(), ..Totals::default() };
         let rows: [&dyn Fn(&mut Writes); 9] = [

@@ -92,10 +92,8 @@ pub struct HistoryAnswer {
     pub claimed: Round,
     /// That of each order's certificate.
     pub stamps: Vec<Stamp>,
-    /// When the witness saw each order settled, if it is a recent payment. An aggregator can backdate only the stamp.
-    pub seen_settled: Vec<Option<Stamp>>,
 }
-wire_fields!(HistoryAnswer { page, held_from, has_lost, has_more, claimed, stamps, seen_settled });
+wire_fields!(HistoryAnswer { page, held_from, has_lost, has_more, claimed, stamps });
 
 impl HistoryAnswer {
     /// Under the key that the member and the witness share.

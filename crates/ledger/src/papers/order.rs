@@ -74,7 +74,7 @@ impl Mark {
         Self { random, is_guest: false, is_legacy: false, is_derived: false }
     }
 
-    /// Set in `random` by a handset that knows that it is behind.
+    /// Set in `random` of an order by which a handset takes the account over, and clear in any other.
     pub const TAKEOVER: u32 = 1 << 31;
     /// Flipped in the void that records a request's lapse. The other 30 bits name the request.
     pub const LAPSE: u32 = 1 << 30;
@@ -84,9 +84,13 @@ impl Mark {
         (self.random ^ drawn) & !(Self::TAKEOVER | Self::LAPSE) == 0
     }
 
-    /// Whether the member's own handset drew it while it knew that it was behind.
+    pub fn with_takeover(self, takes_over: bool) -> Self {
+        Self { random: self.random & !Self::TAKEOVER | if takes_over { Self::TAKEOVER } else { 0 }, ..self }
+    }
+
+    /// In a legacy mark that bit may be random.
     pub fn takes_over(self) -> bool {
-        !self.is_guest && self.random & Self::TAKEOVER != 0
+        !self.is_guest && !self.is_legacy && self.random & Self::TAKEOVER != 0
     }
 }
 

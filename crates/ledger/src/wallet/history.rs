@@ -30,27 +30,15 @@ pub(super) struct Agreed {
     pub has_more: bool,
     /// The least that any of them gave, so that liars cannot use up the key's rounds.
     pub claimed: Round,
-    /// For each order of the page.
-    pub dates: Vec<Dates>,
+    /// When each order of the page was certified. It is for the member to see, and decides nothing.
+    pub dates: Vec<Time>,
 }
 
-/// When an order was certified, by the stamps that the witnesses gave.
-#[derive(Clone, Copy)]
-pub(super) struct Dates {
-    /// The median, which the member is shown.
-    pub likely: Time,
-    /// No earlier than an honest witness's, nor than that witness saw a recent payment settled.
-    pub latest: Time,
-}
-
-impl Dates {
-    fn of(answers: &[&HistoryAnswer], place: usize) -> Self {
-        let stamps = answers.iter().map(|it| it.stamps.get(place).copied().unwrap_or_default());
-        let mut dates = Vec::from_iter(stamps.map(Stamp::time));
-        dates.sort_unstable();
-        let seen = answers.iter().filter_map(|it| *it.seen_settled.get(place)?).map(Stamp::time);
-        Self { likely: dates[dates.len() / 2], latest: seen.fold(dates[dates.len() - 1], Time::max) }
-    }
+fn median_date(answers: &[&HistoryAnswer], place: usize) -> Time {
+    let stamps = answers.iter().map(|it| it.stamps.get(place).copied().unwrap_or_default());
+    let mut dates = Vec::from_iter(stamps.map(Stamp::time));
+    dates.sort_unstable();
+    dates[dates.len() / 2]
 }
 
 pub struct HistoryReader {
@@ -111,7 +99,7 @@ impl HistoryReader {
                     first: self.query.from,
                     page: page.clone(),
                     claimed,
-                    dates: (0..page.orders.len()).map(|place| Dates::of(&alike, place)).collect(),
+                    dates: (0..page.orders.len()).map(|place| median_date(&alike, place)).collect(),
                 });
             }
             None if alike.len() >= VOUCHERS && !answer.has_lost => {

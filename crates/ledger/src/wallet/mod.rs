@@ -20,6 +20,7 @@ pub mod restoring;
 mod sales;
 mod subsets;
 mod takings;
+mod title;
 
 use harrow_base::RequestId;
 
@@ -29,7 +30,7 @@ pub use self::epoch::{Binding, Epoch};
 pub use self::history::HistoryReader;
 pub use self::leases::Leases;
 pub use self::payer::{
-    Account, CaughtUp, Inquiry, Need, Payer, Settled, TakingsBounds, Verdict, open_account,
+    Account, CaughtUp, DeviceState, Inquiry, Need, Payer, Settled, TakingsBounds, Verdict, open_account,
 };
 pub use self::payments::{Keyed, Payments, Stage};
 pub use self::proposer::{Proposer, Step};
@@ -38,6 +39,7 @@ pub use self::receipts::Counted;
 pub use self::sales::{Origin, SaleOpening, Tender};
 pub use self::subsets::Subsets;
 pub use self::takings::{Arrival, FLOORS, Held, Labels, NewTaking, Taking, Takings, Tick};
+pub use self::title::{Passed, Title};
 use crate::Context;
 use crate::rules::Seq;
 

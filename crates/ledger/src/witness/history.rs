@@ -34,8 +34,6 @@ impl WitnessCore {
             page.orders.retain(|_| !self.is_lying());
             let pays_leaver = |it: &&Order| it.payment().is_some_and(|(payee, _)| charter.has_left(payee));
             page.paid_to_leavers = page.orders.iter().filter(pays_leaver).map(|it| it.seq).collect();
-            answer.seen_settled =
-                page.orders.iter().map(|it| self.recent.seen_settled(context, it)).collect();
             answer.has_more = page.until < self.books.account(member).next;
             answer.claimed = self.books.direct_round(member, page.until);
             (answer.page, answer.stamps) = (Some(page), stamps);
@@ -48,11 +46,11 @@ impl WitnessCore {
 /// It ends before a bypassed number that concerns the device, which must see the bypass itself.
 ///
 /// Beside what is sought or unreceipted, it lists the first other order, the first that no guest made, and the first takeover. Those tell
-/// the device who else has used the account. The [`latest_signs`] tell it when.
+/// the device who else has used the account. The [`last_payments`] tell it which requests to hold.
 fn page_of(stretch: Stretch, query: &HistoryQuery, unreceipted_from: Seq) -> (HistoryPage, Vec<Stamp>) {
     let mut page =
         HistoryPage { until: stretch.first, spent: stretch.spent_before, ..HistoryPage::default() };
-    let (mut stamps, mut has_met, latest) = (Vec::new(), [false; 3], latest_signs(&stretch, query));
+    let (mut stamps, mut has_met, latest) = (Vec::new(), [false; 3], last_payments(&stretch, query));
     let mut is_first_of_its_kind = |order: &Order| {
         let kinds = [true, !order.is_from_guest(), order.takes_over()];
         let met = core::array::from_fn(|kind| has_met[kind] || kinds[kind]);
@@ -82,14 +80,13 @@ fn page_of(stretch: Stretch, query: &HistoryQuery, unreceipted_from: Seq) -> (Hi
     (page, stamps)
 }
 
-/// The number of the last order of each kind for which the device may have to hold a pending request.
-fn latest_signs(stretch: &Stretch, query: &HistoryQuery) -> Vec<Seq> {
-    let last = |is_of_kind: &dyn Fn(&Order) -> bool| {
+/// The number of the last payment to each payee of the device's pending requests.
+fn last_payments(stretch: &Stretch, query: &HistoryQuery) -> Vec<Seq> {
+    let last = |&payee| {
         stretch.endings.iter().rev().find_map(|ending| match ending {
-            Ending::Settled(order, _) if is_of_kind(order) => Some(order.seq),
+            Ending::Settled(order, _) if order.pays(payee) => Some(order.seq),
             _ => None,
         })
     };
-    let signs = query.payees.iter().flat_map(|&payee| [last(&|it| it.pays(payee)), last(&Order::takes_over)]);
-    signs.flatten().collect()
+    query.payees.iter().filter_map(last).collect()
 }

@@ -27,7 +27,6 @@ mod lying;
 mod paper;
 mod position;
 mod promising;
-mod recent;
 pub(crate) mod refill;
 mod reissue;
 mod terms;
@@ -53,7 +52,6 @@ pub use self::locks::Locks;
 use self::lost_numbers::LostNumbers;
 pub use self::paper::Paper;
 pub use self::position::NetPosition;
-use self::recent::RecentOrders;
 use self::refill::Refill;
 pub use self::refill::{Answered, ArchiveQuery, Excerpt};
 pub use self::upgrade::make_room_for_prevotes;
@@ -79,7 +77,6 @@ pub struct WitnessCore {
     /// The last checkpoint that it has signed.
     signed: Option<ClosedBooks>,
     freshness: Freshness,
-    recent: RecentOrders,
     catch_up: CatchUp,
     refill: Refill,
     #[cfg(feature = "lying")]
@@ -118,7 +115,6 @@ impl WitnessCore {
             deadlocked: BTreeMap::new(),
             signed: checkpoints::load_signed(ward, disk)?,
             freshness: Freshness::new(context, start),
-            recent: RecentOrders::default(),
             catch_up,
             refill: if refill::is_refilling(disk, ward)? { Refill::Records } else { Refill::Nothing },
             #[cfg(feature = "lying")]
@@ -154,9 +150,6 @@ impl WitnessCore {
         let may_end_locks = match *record {
             Record::Certificate(certificate) if certificate.batch.ward == self.ward => {
                 self.check_memory(certificate, context.writes);
-                let news =
-                    certificate.certified().filter(|(_, it)| it.seq >= self.books.account(it.payer).next);
-                news.for_each(|(_, order)| self.recent.note(context.now, order));
                 true
             }
             Record::Bypass(_) => true,

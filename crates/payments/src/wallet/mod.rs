@@ -260,7 +260,8 @@ impl Wallet {
                 }
             }
             Message::WantReceipt { payer, seq, payee } => {
-                for purse in self.purses.iter_mut().filter(|purse| purse.member == *payee && !purse.is_guest)
+                for purse in
+                    self.purses.iter_mut().filter(|purse| purse.member == *payee && purse.payer.is_holder())
                 {
                     purse.till.hear_want_receipt(turn, from, *payer, *seq);
                     mattered = true;
@@ -285,7 +286,7 @@ impl Wallet {
         let ticks_before =
             (from.handset().is_some() && certificate.batch.payments() > 1).then(|| ticks(self));
         let heard = Heard { certificate, from, verified: OnceCell::new() };
-        for purse in self.purses.iter().filter(|purse| !purse.is_guest) {
+        for purse in self.purses.iter().filter(|it| !it.is_guest && !it.payer.has_stood_down()) {
             self.strangers.hear(turn, &heard, purse.member);
         }
         let hear =

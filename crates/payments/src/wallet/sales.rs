@@ -50,9 +50,11 @@ impl SaleTerms {
 }
 
 impl Wallet {
-    /// Numbers a sale, which the caller must save before it shows the number. `None` for another handset's member.
+    /// Numbers a sale, which the caller must save before it shows the number. `None` for another handset's member,
+    /// as one is for whom this handset has stood down.
     pub fn open_sale(&mut self, turn: &mut Turn, terms: SaleTerms) -> Option<Sale> {
-        let purse = self.purse_of_mut(terms.seller)?;
+        let purse = self.purse_of_mut(terms.seller).filter(|it| !it.payer.has_stood_down())?;
+        let is_first = !core::mem::replace(&mut purse.till.has_sales, true);
         let opened_on = turn.carrier.has_time().then(|| turn.date());
         let number = (terms.number_of_request())
             .or_else(|| purse.payer.take_sale_number(Leased::hour_of(opened_on?), terms.amount))
@@ -61,7 +63,7 @@ impl Wallet {
         let (customer, novelty) = customer.unzip();
         let origin = if novelty == Some(Novelty::MayBeRepeat) { Origin::MayBeRepeat } else { Origin::New };
         let opening = SaleOpening { tick: purse.till.tick(turn), origin };
-        if purse.payer.wants_lease() {
+        if is_first || purse.payer.wants_lease() {
             self.handle_timeout(turn);
         }
         Some(Sale { customer, note, opened_on, ..Sale::new(id, number, seller, amount, opening, turn.now) })

@@ -2,7 +2,7 @@
 
 use harrow_charter::{MemberId, Tenancy};
 
-use super::Wallet;
+use super::{Purse, Wallet};
 use crate::turn::Turn;
 
 impl Wallet {
@@ -10,9 +10,30 @@ impl Wallet {
         self.purse_of(member).map_or(Tenancy::StoodDown, |purse| purse.payer.tenancy())
     }
 
+    /// The members whose accounts another handset has taken over from this one.
+    pub fn stood_down(&self) -> impl Iterator<Item = MemberId> {
+        self.purses.iter().filter(|purse| purse.payer.has_stood_down()).map(|purse| purse.member)
+    }
+
+    /// The member wants this handset to hold the account again. Its held payments stay held.
+    pub fn take_back(&mut self, turn: &mut Turn, member: MemberId) {
+        self.with_purse(turn, member, |purse, turn| purse.payer.take_back(&mut turn.context()));
+    }
+
     /// Someone says that a later handset holds the account. They may be lying, so the handset asks its witnesses.
     pub fn suspect_takeover(&mut self, turn: &mut Turn, member: MemberId) {
-        self.purses.iter_mut().filter(|it| it.member == member).for_each(|it| it.catch_up(turn.now));
-        self.handle_timeout(turn);
+        self.with_purse(turn, member, |purse, turn| purse.suspect_takeover(turn.now));
+    }
+
+    /// The member is looking at the balance, which lacks whatever a replacement has done.
+    pub fn note_balance_shown(&mut self, turn: &mut Turn, member: MemberId) {
+        self.with_purse(turn, member, |purse, turn| purse.note_balance_shown(turn.now));
+    }
+
+    fn with_purse(&mut self, turn: &mut Turn, member: MemberId, act: impl FnOnce(&mut Purse, &mut Turn)) {
+        if let Some(purse) = self.purses.iter_mut().find(|purse| purse.member == member) {
+            act(purse, turn);
+            self.handle_timeout(turn);
+        }
     }
 }

@@ -212,7 +212,7 @@ fn a_payment_on_a_blank_handset_is_made_however_long_its_ward_is_out_of_reach() 
     exchange.wait_s(WEEK_S);
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
-    exchange.assert_asked_about(&[request]);
+    exchange.assert_asked_about(&[]);
 }
 
 /// The device comes back after a week that neither its own clock nor, if a cheat has set it back, the date shows.
@@ -354,11 +354,14 @@ fn a_request_that_an_old_backup_has_released_is_not_paid_by_a_later_one() {
     exchange.wait_s(60);
     let later = backup(&exchange);
     exchange.switch_off(handset(ANN));
+    exchange.heal();
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, CAT, 1);
     exchange.wait_s(2 * DAY_S);
-    for (disk, held) in [(older, &[request][..]), (later, &[])] {
+    for disk in [older, later] {
         exchange.settle_from(ANN, disk);
-        assert_eq!((exchange.balance(CAT), exchange.outcome(request)), (0, Some(Released)));
-        exchange.assert_asked_about(held);
+        assert_eq!((exchange.balance(CAT), exchange.outcome(request)), (1, Some(Released)));
+        exchange.assert_asked_about(&[request]);
         exchange.is_held_wanted = Some(true);
     }
 }

@@ -14,7 +14,7 @@ use harrow_charter::{
     Urgency,
 };
 use harrow_ledger::audit::{Audit, audit, certificates};
-use harrow_ledger::papers::{Order, Record, SaleNumber, Stamp, Submission, Wire};
+use harrow_ledger::papers::{Certificate, Order, Record, SaleNumber, Stamp, Submission, Wire};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::pairing::{Sale, Till};
 use harrow_payments::wallet::{
@@ -705,6 +705,11 @@ impl Exchange {
         self.with_machine(handset(payer), |machine, turn| machine.wallet().release(turn, request));
     }
 
+    /// As a member does who finds that their only handset has stood down.
+    pub fn take_back(&mut self, member: MemberId) {
+        self.with_wallet(member, |wallet, turn| wallet.take_back(turn, member));
+    }
+
     /// The requests that wait on this device for their member's word, oldest first.
     pub fn held_on(&mut self, device: Address) -> Vec<RequestId> {
         let payments = self.running.get_mut(&device).unwrap().wallet().payments();
@@ -888,9 +893,14 @@ impl Exchange {
         for (member, balance) in audit.balances {
             assert_eq!(self.balance(member), balance, "{member:?}");
         }
+        let is_guests = |it: &Certificate| it.batch.orders.iter().any(Order::is_from_guest);
+        // A handset that has stood down releases its payments as a guest does, and the ward then calls for the absent holder.
+        let is_holder_away = self.running.values().any(|machine| {
+            matches!(machine, Machine::Wallet(it) if it.stood_down().count() > 0 && it.last_certificates().any(is_guests))
+        });
         for (node, machine) in &self.running {
             let is_settled = match machine {
-                Machine::Witness(witness) => witness.is_settled(),
+                Machine::Witness(witness) => witness.is_settled() || is_holder_away,
                 Machine::Wallet(wallet) => wallet.is_settled(),
             };
             assert!(is_settled, "{node:?} is not settled");

@@ -327,6 +327,7 @@ fn a_blank_handset_goes_on_past_it_under_a_new_key() {
     let (mut exchange, _) = pay_after_a_payee_has_lost_its_certificate_too();
     move_key(&mut exchange, 1..=1);
     exchange.restart_from(handset(ANN), Disk::new());
+    exchange.is_held_wanted = Some(true);
     let requests = [8, 9].map(|sum| exchange.pay(ANN, BEN, sum));
     exchange.wait_s(4 * 3600);
     assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Completed); 2]);

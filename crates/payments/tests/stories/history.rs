@@ -72,6 +72,9 @@ fn with_fewer_an_old_request_lapses_and_a_new_one_is_paid_though_two_witnesses_a
         exchange.restart_from(handset(ANN), backup);
         let new = exchange.pay(ANN, DAN, 7);
         exchange.wait_s(900);
+        assert_eq!(exchange.held_on(handset(ANN)), [new], "the lost numbers may hold a takeover");
+        exchange.with_wallet(ANN, |wallet, turn| wallet.confirm(turn, new)).unwrap();
+        exchange.wait_s(900);
         assert_eq!(
             (exchange.outcome(new), exchange.payments(ANN)[0].waiting),
             (Some(Completed), Some(waiting))
@@ -218,5 +221,7 @@ fn a_witness_keeps_about_a_thousand_orders_of_an_account() {
     exchange.restart_from(handset(ANN), Disk::new());
     let request = exchange.pay(ANN, DAN, 7);
     exchange.wait_s(120);
+    // Nobody can show it whom the oldest numbers paid.
+    exchange.answer(handset(ANN), &[request], &[]);
     assert_eq!((exchange.outcome(request), exchange.balance(ANN)), (Some(Completed), -1207));
 }

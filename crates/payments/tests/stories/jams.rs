@@ -247,8 +247,8 @@ fn a_payment_is_not_refused_for_what_the_member_is_paying_to_themselves() {
 fn a_guest_and_the_members_own_handset_take_turns_without_an_inquiry() {
     let mut exchange = Exchange::new();
     exchange.switch_on(GUEST);
-    for device in [GUEST, handset(ANN), GUEST] {
-        let request = exchange.pay_from(device, ANN, BEN, 20);
+    for (device, payee) in [(GUEST, BEN), (handset(ANN), CAT), (GUEST, BEN)] {
+        let request = exchange.pay_from(device, ANN, payee, 20);
         exchange.wait_s(HOUR);
         assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
     }
@@ -379,7 +379,7 @@ fn in_a_jam_an_old_backup_does_not_wait_for_an_appointment_at_each_step_of_its_w
     exchange.heal();
     exchange.wait_s(2 * HOUR);
     assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
-    exchange.assert_asked_about(&[request]);
+    exchange.assert_asked_about(&[]);
 }
 
 /// Marked orders have appointments of their own wherever a market can be heard, and the two need never coincide.

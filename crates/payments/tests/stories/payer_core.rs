@@ -36,7 +36,7 @@ fn disk_of(cx: &mut Context) -> Disk {
 }
 
 fn key_in(payer: &mut Payer, cx: &mut Context) {
-    payer.key_in(cx, REQUEST, purchase(ANN, CAT, 500, PaidFor::Anything), NO_TAKINGS, false);
+    payer.key_in(cx, REQUEST, purchase(ANN, CAT, 500, PaidFor::Anything), NO_TAKINGS);
 }
 
 /// Ann's first handset, which has signed its first payment.
@@ -76,7 +76,7 @@ fn a_blank_disk_has_not_caught_up_merely_because_a_request_is_saved_on_it() {
     let blank = disk_of(cx);
     with_an_order(cx);
     let first = disk_of(cx);
-    assert_eq!([blank, first].map(|it| restarted(cx, &it).account().must_read_first), [true, false]);
+    assert_eq!([blank, first].map(|it| restarted(cx, &it).is_taking_over()), [true, false]);
 }
 
 #[test]

@@ -235,8 +235,11 @@ fn two_tills_with_one_key_refund_a_taking_once() {
     let taking = Certificate::from_stored(&exchange.takings(BEN)[0].certificate, &exchange.charter).unwrap();
     exchange.say(handset(ANN), till, Message::Show { record: Record::Certificate(taking) });
     exchange.wait_s(1);
+    exchange.is_held_wanted = Some(true);
     let once = refund(&mut exchange, 0).unwrap();
     exchange.wait_s(600);
+    exchange.assert_asked_about(&[once]);
+    exchange.is_held_wanted = Some(false);
     exchange.pause(till);
 
     exchange.resume(second);

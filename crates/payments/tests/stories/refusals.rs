@@ -278,6 +278,9 @@ fn spend_what_a_second_handset_took(mut exchange: Exchange) {
     let is_question = |it: &Message| matches!(it, Message::Ask { request: Request::Check(_), .. });
     exchange.lose(move |from, _, it| from == handset(VENDOR) && !is_question(it));
     let request = exchange.pay(VENDOR, CAT, 500);
-    exchange.settle();
+    exchange.wait_s(600);
+    exchange.heal();
+    exchange.wait_s(4 * 3600);
+    exchange.answer(handset(VENDOR), &[request], &[]);
     assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
 }

@@ -308,6 +308,7 @@ fn false_checks_neither_pass_an_old_certificate_off_as_new_nor_a_limit() {
     exchange.wait_s(60);
     assert!(exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) == 0);
 
+    exchange.is_held_wanted = Some(true);
     let requests = [(DAN, 20), (BEN, LIMIT + 711)].map(|(to, sum)| exchange.pay(ANN, to, sum));
     exchange.heal();
     exchange.wait_s(3600);

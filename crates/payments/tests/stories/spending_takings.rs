@@ -415,6 +415,7 @@ fn payments_that_pass_each_other_are_made_once_whatever_befalls_the_handset() {
         exchange.heal();
         exchange.switch_on(handset(ANN));
         exchange.wait_s(DAY_S / 2);
+        exchange.take_back(VENDOR);
         exchange.settle();
         for (request, sum) in requests {
             let paid = exchange.takings(CAT).iter().filter(|it| it.amount == amount(sum)).count();

@@ -161,6 +161,7 @@ impl<W: Watcher> Simulation<'_, W> {
         }
         self.set_alarm(id);
         self.confirm_held_text(id);
+        self.take_back(id);
         self.answer_held(id);
     }
 
@@ -196,6 +197,18 @@ impl<W: Watcher> Simulation<'_, W> {
             let action = Action::Request(id, request);
             self.trade.refunds.push(harrow_scenario::Event { at: self.now, action });
         }
+        self.drive(id);
+    }
+
+    /// A scenario's members have one handset each. It stands down if it is put back to before its own takeover, and they
+    /// then take the account back.
+    fn take_back(&mut self, id: NodeId) {
+        let station = &mut self.stations[id.index()];
+        let clock = station.clock(self.now);
+        let Some(Machine::Handset(handset)) = station.running() else { return };
+        let Some(request) = handset.stood_down().next().map(Request::TakeBack) else { return };
+        handset.handle_request(clock, request.clone()).expect("an account can always be taken back");
+        station.record(clock, |_| Entry::Request { request, waited: None });
         self.drive(id);
     }
 

@@ -26,7 +26,7 @@ impl Payer {
     /// Moves on by one number, if this is a true bypass of the open one. Returns those who may have been refunded there by
     /// an order that this device does not know.
     pub fn hear_bypass(&mut self, cx: &mut Context, bypass: &Bypass) -> Option<Vec<MemberId>> {
-        let is_open = bypass.number() == (self.member, self.account.next) && !self.is_blank;
+        let is_open = bypass.number() == (self.member, self.account.next) && !self.is_blank();
         if !is_open || !bypass.is_proof(cx.charter, cx.verifier) {
             return None;
         }
@@ -57,12 +57,12 @@ impl Payer {
             next: self.account.next + 1,
             spent: self.account.spent + bypass.held(),
             last_was_foreign: requests.is_empty(),
-            must_read_first: true,
             epoch,
             ..Account::default()
         };
         self.move_on(cx, account);
-        unknown.iter().for_each(|order| self.hold_doubtful(cx, Elsewhere::Order(order, cx.date)));
+        self.suspect_lag();
+        unknown.iter().for_each(|order| self.hold_doubtful(cx, Elsewhere::Order(order)));
         Some(refunded)
     }
 

@@ -11,11 +11,11 @@ use harrow_base::{Duration, RequestId};
 use harrow_charter::MemberId;
 
 use super::holding::Elsewhere;
-use super::{Account, Payer, Settled};
+use super::{Account, DeviceState, Payer, Settled};
 use crate::papers::{Certificate, HistoryAnswer, HistoryQuery, Nonce, Verified};
 use crate::rules::Seq;
 use crate::wallet::history::{Agreed, Gap};
-use crate::wallet::{Binding, Context, Epoch, HistoryReader, Keyed, Stage};
+use crate::wallet::{Binding, Context, Epoch, HistoryReader, Keyed, Passed, Stage};
 
 pub(super) const FOUND: Table<(MemberId, Seq), Option<RequestId>> = Table::new(0x49);
 
@@ -49,7 +49,7 @@ impl Payer {
             ids => {
                 query.ids = ids;
                 query.all_until = self.payments.unended().map(may_lack_id).max().unwrap_or(0);
-                // What would hold even a request that has just been made must not be skipped.
+                // What would hold a request must not be skipped.
                 let unheld = || self.payments.open().filter(|(_, it)| it.stage != Stage::Held);
                 query.payees = Vec::from_iter(BTreeSet::from_iter(unheld().map(|(_, it)| it.purchase.payee)));
                 unheld().for_each(|(request, it)| self.seek_duplicates(request, it, &mut query));
@@ -69,16 +69,16 @@ impl Payer {
             may_hide_refunds: gap != Gap::None,
             has_more: has_more && page.until > self.account.next,
         };
-        // A page that lists only fences may have skipped a payment.
-        self.rests_on_fence &= page.spent == self.account.spent;
-        if matches!(gap, Gap::Lost | Gap::OutOfReach) {
-            self.leases.note_unseen(cx.writes);
-        }
         self.mind_gap(cx, gap, first);
         self.skip_to(cx, first, &mut news);
-        for (&order, dates) in page.orders.iter().zip(dates) {
+        if gap >= Gap::Lost {
+            self.leases.note_unseen(cx.writes);
+            self.hold_doubtful(cx, Elsewhere::Unknown);
+            self.retitle(cx, |title| title.after(Passed::Takeover));
+        }
+        for (&order, date) in page.orders.iter().zip(dates) {
             self.skip_to(cx, order.seq, &mut news);
-            let settled = self.pass(cx, order, None, dates, page.paid_to_leavers.contains(&order.seq));
+            let settled = self.pass(cx, order, None, date, page.paid_to_leavers.contains(&order.seq));
             if order.payment().is_some() && (settled.request.is_some() || order.seq >= page.unreceipted_from)
             {
                 self.note_found(cx, order.seq, settled.request);
@@ -89,7 +89,10 @@ impl Payer {
         if self.in_hand().is_none() && self.lacks_epoch() {
             self.account.round = self.account.round.max(claimed);
         }
-        (self.account.spent, self.is_blank, self.reader) = (page.spent, false, None);
+        (self.account.spent, self.reader) = (page.spent, None);
+        if self.is_blank() {
+            self.set_state(DeviceState::Behind);
+        }
         self.save(cx);
         Some(news)
     }
@@ -103,8 +106,6 @@ impl Payer {
                 let may_be_found = gap == Gap::OutOfReach && keyed.binding != Binding::LegacyTurn;
                 let stage = if may_be_found { self.traced_until(&keyed, until) } else { Stage::Lapsing };
                 self.payments.move_to(cx, request, stage);
-            } else if gap == Gap::OutOfReach && self.may_be_repeat(request, &keyed) {
-                self.hold(cx, request);
             }
         }
     }
@@ -153,17 +154,7 @@ impl Payer {
         self.past.note_unlisted(cx, self.account.next..next);
         self.held = None;
         let (spent, epoch) = (self.account.spent, Epoch::Unknown);
-        self.move_on(
-            cx,
-            Account {
-                next,
-                spent,
-                epoch,
-                last_was_foreign: true,
-                must_read_first: true,
-                ..Account::default()
-            },
-        );
-        self.hold_doubtful(cx, Elsewhere::Skipped);
+        self.move_on(cx, Account { next, spent, epoch, last_was_foreign: true, ..Account::default() });
+        self.suspect_lag();
     }
 }

@@ -4,12 +4,13 @@
 //! round there. Five witnesses back the claim only if none of them has voted, which shuts out all that was signed before,
 //! and shows that the disk lacks no order. If they do not, the device unlocks the number.
 
+use harrow_charter::Tenancy;
 use rand::Rng;
 
-use super::{Payer, Phase};
+use super::{DeviceState, Payer, Phase};
 use crate::papers::{Certificate, Deed, Order, Verified, first_round};
 use crate::rules::{Round, Seq};
-use crate::wallet::{Binding, Context, Epoch};
+use crate::wallet::{Binding, Context, Epoch, Title};
 
 /// A key claims so many rounds at one number, and then unlocks and settles it. So a handset that is restarted daily and
 /// never pays neither uses up its rounds nor keeps more certificates than this in the witnesses' logs.
@@ -49,8 +50,8 @@ impl Payer {
             return false;
         };
         (self.held, self.bound_until) = (Some(Epoch::Claimed(claim.seq, claim.round)), claim.seq);
-        self.is_unfenced = false;
-        self.account.must_read_first &= self.is_behind();
+        self.set_state(DeviceState::Current);
+        self.retitle(cx, Title::at_head);
         self.account.claimed = Some(Certificate::clone(&certificate));
         self.save(cx);
         true
@@ -61,10 +62,9 @@ impl Payer {
         self.held.is_none() && !self.is_unlocking()
     }
 
-    /// Whether it should settle the open number even with nothing to pay: its claim has failed, or it has taken the
-    /// account over, and the handset that it replaces must find that in the history.
+    /// Whether it should settle the open number even with nothing to pay: its claim has failed, or it owes an order.
     pub fn owes_fence(&self) -> bool {
-        self.is_unlocking() || self.held.is_some() && self.is_behind()
+        self.is_unlocking() || self.held.is_some() && self.owes_order()
     }
 
     /// For a request that is about to join the line. The order of a guest or of a takeover says that it is one in its id.
@@ -73,7 +73,7 @@ impl Payer {
         let seq = self.account.next
             + (upkeep + self.payments.line().len() + self.payments.lapsing().count()) as Seq;
         match self.held {
-            Some(epoch) if seq >= self.bound_until && !self.is_guest && !self.is_behind() => {
+            Some(epoch) if seq >= self.bound_until && matches!(self.tenancy(), Tenancy::Holds(_)) => {
                 self.bound_until = seq + 1;
                 Binding::Slot(epoch, seq)
             }

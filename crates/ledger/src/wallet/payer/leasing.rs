@@ -13,7 +13,7 @@ impl Payer {
     }
 
     pub fn wants_lease(&self) -> bool {
-        !self.is_guest && !self.is_retired && self.leases.wanted(self.account.next).is_some()
+        self.is_holder() && self.leases.wanted(self.account.next).is_some()
     }
 
     /// Chooses the order for that lease, if the open number is free.

@@ -11,6 +11,7 @@
 //! - Once a request is on disk as pending, only a certificate ends it: a payment, or a void that bears its
 //!   id. So a backup that brings the request back also finds out what became of it.
 //!
+//! Of the member's own handsets only one holds the account (`device.rs`).
 //! Where the member may have made a request again on another device, this one asks them (`holding.rs`).
 //! A client's repeat of a request that the disk has lost is found in the history (`tracing.rs`).
 
@@ -18,29 +19,31 @@ pub(super) mod again;
 mod bypassing;
 mod catching_up;
 mod claiming;
+mod device;
 mod holding;
 mod leasing;
 mod past;
-mod rivals;
 mod rounds;
 mod settling;
 mod signing;
 mod terms;
 mod tracing;
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::keys::{AgreementKey, Secret};
 use harrow_charter::{Amount, Charter, MemberId};
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 pub use self::catching_up::CaughtUp;
-use self::holding::Moment;
+use self::device::Device;
+pub use self::device::DeviceState;
+pub(super) use self::device::{choose, load_title};
 use self::past::{Past, own_rows};
-pub(super) use self::rivals::Rivals;
 pub use self::rounds::Need;
 use self::rounds::Phase;
 pub use self::settling::Settled;
@@ -62,8 +65,6 @@ pub struct Account {
     pub spent: i128,
     /// Whether some other device, or forgotten life, signed the last order.
     pub last_was_foreign: bool,
-    /// The disk is blank or restored, or has met an order that it did not know, and has not caught up since.
-    pub must_read_first: bool,
     /// The certificate of the number before `next`, for witnesses that missed it.
     pub last: Option<Certificate>,
     /// What this device signed at `next`.
@@ -104,10 +105,8 @@ pub struct Payer {
     opening_balance: i128,
     account: Account,
     payments: Payments,
-    /// When the member confirmed each request that they have since the start.
-    confirmed: BTreeMap<RequestId, Moment>,
-    /// When this run last began a chain.
-    signed_at: Option<Moment>,
+    /// The requests that the member has confirmed since the start.
+    confirmed: BTreeSet<RequestId>,
     deliveries: Deliveries,
     /// See [`Payer::found_paid`].
     found: BTreeMap<Seq, Option<RequestId>>,
@@ -126,11 +125,7 @@ pub struct Payer {
     /// The number at which a curb has overtaken the payment that was signed.
     curbed_at: Option<Seq>,
     pub inquiry: Inquiry,
-    rivals: Rivals,
-    /// A blank device reads the history, rather than walk from the first number. It signs nothing until then.
-    is_blank: bool,
-    /// Nothing has shown, since the start, that the disk lacks none of the account's orders.
-    is_unfenced: bool,
+    device: Device,
     /// The claim that awaits its certificate.
     claim: Option<Order>,
     /// The epoch that this run holds. It is never saved, so no copy of the disk can hold it too.
@@ -139,10 +134,6 @@ pub struct Payer {
     bound_until: Seq,
     /// The mark of the latest order since the start that stands for no request.
     fence_mark: Option<u32>,
-    /// A fence of this run is settled, and it knows of nothing but fences since.
-    rests_on_fence: bool,
-    /// The account has been moved to a key that this device does not have.
-    is_retired: bool,
     #[cfg(feature = "lying")]
     skips_claims: bool,
 }
@@ -168,19 +159,22 @@ impl Payer {
         {
             return Err(ACCOUNTS.damaged());
         }
-        let rivals = match is_restart && saved.is_none() && !is_guest {
-            true => Rivals::of_replacement(member, disk, cx.writes)?,
-            false => Rivals::load(member, disk)?,
+        let title = match is_restart && saved.is_none() && !is_guest {
+            true => choose(member, disk, cx.writes)?,
+            false => load_title(member, disk)?,
+        };
+        let state = match saved {
+            _ if !is_restart => DeviceState::Current,
+            None if payments.first_in_line().is_none() => DeviceState::Blank,
+            _ => DeviceState::Claiming,
         };
         let mut payer = Self {
             member,
             is_guest,
             opening_balance: cx.charter.opening_balance(member),
-            is_blank: is_restart && saved.is_none() && payments.first_in_line().is_none(),
-            account: saved.unwrap_or(Account { must_read_first: is_restart, ..Account::default() }),
+            account: saved.unwrap_or_default(),
             payments,
-            confirmed: BTreeMap::new(),
-            signed_at: None,
+            confirmed: BTreeSet::new(),
             deliveries: Deliveries::load(member, &secret, disk, cx.charter)?,
             secret,
             found: own_rows(member, catching_up::FOUND.load(disk)?),
@@ -193,50 +187,41 @@ impl Payer {
             heeded: terms::load_heeded(member, disk)?,
             curbed_at: None,
             inquiry: Inquiry::default(),
-            rivals,
-            is_unfenced: is_restart,
+            device: Device::load(member, disk, title, state)?,
             claim: None,
             held: (!is_restart).then_some(Epoch::First),
             bound_until: 0,
             fence_mark: None,
-            rests_on_fence: false,
-            is_retired: false,
             #[cfg(feature = "lying")]
             skips_claims: false,
         };
-        payer.review_key(cx.charter);
+        payer.review_key(cx);
         payer.drop_baseless_heed(cx.charter);
         Ok(payer)
     }
 
     /// The charter has changed, and with it perhaps the opening balance, the member's key or a payee's.
-    pub fn handle_amendment(&mut self, charter: &Charter) {
-        self.opening_balance = charter.opening_balance(self.member);
-        self.deliveries.rekey(&self.secret, charter);
-        self.review_key(charter);
+    pub fn handle_amendment(&mut self, cx: &mut Context) {
+        self.opening_balance = cx.charter.opening_balance(self.member);
+        self.deliveries.rekey(&self.secret, cx.charter);
+        self.review_key(cx);
     }
 
-    fn review_key(&mut self, charter: &Charter) {
-        self.is_retired =
-            charter.moves(self.member) > 0 && self.secret.enrol().key != *charter.member(self.member).key;
-    }
-
-    /// Puts a new request in line, or refuses it. `awaits_fence` if there is some sign that the disk is old.
+    /// Puts a new request in line, or refuses it.
     pub fn key_in(
         &mut self,
         cx: &mut Context,
         request: RequestId,
         purchase: Purchase,
         takings: TakingsBounds,
-        awaits_fence: bool,
     ) {
         // Another device may have had takings that only its orders tell of. A void is certified only behind those.
-        let is_refused =
-            (!awaits_fence || self.is_retired) && self.refuses_at_once(&purchase, takings, cx.charter);
-        let mark = self.draw_mark(cx);
+        let is_in_doubt = self.doubts_disk() || self.has_stood_down();
+        let is_refused = !is_in_doubt && self.refuses_at_once(&purchase, takings, cx.charter);
+        let mark = cx.dice.random();
         let stage =
             is_refused.then_some(Stage::Done(Outcome::Refused)).or(self.first_stage(&purchase, false));
-        let binding = if stage.is_some() || awaits_fence { Binding::Id } else { self.bind() };
+        let binding = if stage.is_some() || is_in_doubt { Binding::Id } else { self.bind() };
         self.take(cx, request, purchase, mark, binding);
         // A refusal is saved with the request itself, so no backup can hold one without the other.
         if let Some(stage) = stage {
@@ -331,17 +316,5 @@ impl Payer {
             || self.bypass.clone().filter(|it| it.0.seq + 1 == self.account.next).map(Record::Bypass);
         let last = self.account.last.clone().map(Record::Certificate).or_else(bypass);
         last.into_iter().chain(self.account.claimed.clone().map(Record::Certificate))
-    }
-
-    pub fn is_blank(&self) -> bool {
-        self.is_blank
-    }
-
-    pub fn is_unfenced(&self) -> bool {
-        self.is_unfenced
-    }
-
-    pub fn is_retired(&self) -> bool {
-        self.is_retired
     }
 }

@@ -147,8 +147,8 @@ impl Payer {
         let Some(end) = self.list_past().map(|it| it.query().all_until) else { return false };
         let heard = self.past.reader.as_mut().and_then(|it| it.hear(answer, tag, &self.secret, cx.charter));
         let Some(agreed) = heard else { return false };
-        for (&order, dates) in agreed.page.orders.iter().zip(&agreed.dates) {
-            self.past.note(cx, order, dates.likely, agreed.page.paid_to_leavers.contains(&order.seq));
+        for (&order, &date) in agreed.page.orders.iter().zip(&agreed.dates) {
+            self.past.note(cx, order, date, agreed.page.paid_to_leavers.contains(&order.seq));
         }
         if agreed.gap == Gap::OutOfReach {
             self.past.reader = None;

@@ -3,10 +3,9 @@
 use harrow_base::{RequestId, Time};
 
 use super::holding::Elsewhere;
-use super::{Account, Payer};
+use super::{Account, DeviceState, Payer};
 use crate::papers::{Certificate, Deed, Order, Reason, Verified};
-use crate::wallet::history::Dates;
-use crate::wallet::{Binding, Context, Epoch, Keyed};
+use crate::wallet::{Binding, Context, Epoch, Keyed, Passed};
 
 /// How a number was settled.
 #[derive(Clone, Copy)]
@@ -20,19 +19,16 @@ pub struct Settled {
     pub is_fresh: bool,
     /// Another device made it, or a life that this one has forgotten.
     pub is_foreign: bool,
-    /// That was one of the member's own handsets, and so is this.
-    pub is_rivals: bool,
     /// If it is a payment, it may be a refund that does not say so.
     pub may_hide_refund: bool,
 }
 
 impl Payer {
-    /// Moves on by one number, if the certificate settles the open one, and [its stamp will do](Self::must_have_dated).
+    /// Moves on by one number, if the certificate settles the open one.
     pub fn settle(&mut self, cx: &mut Context, certificate: Verified<&Certificate>) -> Option<Settled> {
         let (place, &order) = certificate.order_of(self.member, self.account.next)?;
-        let (stamp, date) = (certificate.batch.stamp, certificate.batch.stamp.time());
-        (!self.is_blank && certificate.certifies(place) && !self.must_have_dated(cx, &order, stamp))
-            .then(|| self.pass(cx, order, Some(&certificate), Dates { likely: date, latest: date }, false))
+        (!self.is_blank() && certificate.certifies(place))
+            .then(|| self.pass(cx, order, Some(&certificate), certificate.batch.stamp.time(), false))
     }
 
     /// The open number is settled by this order, as its certificate or else the history has shown.
@@ -41,7 +37,7 @@ impl Payer {
         cx: &mut Context,
         order: Order,
         certificate: Option<&Certificate>,
-        dates: Dates,
+        date: Time,
         has_payee_left: bool,
     ) -> Settled {
         let keeps_epoch = [self.account.signed, self.wish()].contains(&Some(order));
@@ -56,35 +52,38 @@ impl Payer {
         let is_own_fence =
             matches!(order.deed, Deed::Void(Reason::Fence) | Deed::Heed { .. } | Deed::Lease(_))
                 && self.account.signed == Some(order);
-        let bears_fence_mark = order.mark.is_some_and(|mark| Some(mark.random) == self.fence_mark);
+        let bears_fence_mark = order.mark.zip(self.fence_mark).is_some_and(|(mark, drawn)| mark.names(drawn));
         let is_fresh = known.map_or(bears_fence_mark, |(_, is_fresh)| is_fresh);
         let is_foreign = known.is_none() && !is_own_fence;
 
-        self.rests_on_fence =
-            order.deed == Deed::Void(Reason::Fence) && (bears_fence_mark || self.rests_on_fence);
         self.note_heeded(cx, &order);
         self.leases.note_settled(cx.writes, &order);
         if is_foreign {
             self.lapse_look_alikes(cx, &order);
-            self.past.note(cx, order, dates.likely, has_payee_left);
+            self.past.note(cx, order, date, has_payee_left);
         }
-        let is_rivals = is_foreign && self.may_be_rivals(&order);
-        if is_rivals {
-            self.meet_rival(cx, &order);
-        }
-        // A handset that was given the same request would take its order for its own, and see no takeover.
+        // A handset that was given the same request signs it alike, unless an epoch tells the two apart.
         let may_be_repeat =
             request.is_some_and(|it| self.payments.get(it).is_some_and(|keyed| keyed.may_be_repeat(it)));
-        if !is_foreign && is_fresh && order.mark.is_some() && !may_be_repeat {
-            self.note_caught_up(cx, dates.likely);
+        let passed = if !order.takes_over() {
+            (is_foreign && !order.is_from_guest()).then_some(Passed::Forgotten)
+        } else if keeps_epoch {
+            (self.held.is_some() || bears_fence_mark).then_some(Passed::OwnTakeover(order.seq))
+        } else {
+            Some(Passed::Takeover)
+        };
+        if is_foreign || passed == Some(Passed::Takeover) {
+            self.suspect_lag();
+        } else if is_fresh && order.mark.is_some() && !self.is_blank() {
+            self.set_state(DeviceState::Current);
         }
         self.held = self.held.filter(|_| keeps_epoch);
         // Whoever signed it may be gone, so any device that is shown a payment's certificate sees it to the payee.
         if let Some(certificate) = order.payment().and(certificate) {
             self.owe(cx, request, order, certificate);
         }
-        if let Some(request) = request.filter(|&it| !keeps_epoch && self.is_repeat_of(it, dates.likely)) {
-            self.payments.note_first_try(cx, request, dates.likely);
+        if let Some(request) = request.filter(|&it| !keeps_epoch && self.is_repeat_of(it, date)) {
+            self.payments.note_first_try(cx, request, date);
         }
         request.inspect(|&request| self.payments.end_by(cx, request, &order));
         let may_hide_refund = is_foreign && self.may_be_unnamed_refund(&order);
@@ -96,7 +95,6 @@ impl Payer {
             next: order.seq + 1,
             spent: self.account.spent + order.amount(),
             last_was_foreign: is_foreign,
-            must_read_first: is_foreign || self.account.must_read_first && !is_fresh,
             last: certificate.cloned(),
             signed: (!ahead.is_empty()).then(|| ahead.remove(0)),
             ahead,
@@ -105,12 +103,16 @@ impl Payer {
             claimed: None,
         };
         self.move_on(cx, account);
-        if is_foreign {
-            self.hold_doubtful(cx, Elsewhere::Order(&order, dates.latest));
+        passed.inspect(|&passed| self.retitle(cx, |title| title.after(passed)));
+        // A guest works beside whichever handset holds the account.
+        if passed == Some(Passed::Takeover) && !self.is_guest {
+            self.hold_doubtful(cx, Elsewhere::Unknown);
+        } else if is_foreign {
+            self.hold_doubtful(cx, Elsewhere::Order(&order));
         } else if may_be_repeat && !keeps_epoch {
             self.hold_doubtful(cx, Elsewhere::FirstTry(&order));
         }
-        Settled { order, date: dates.likely, request, is_fresh, is_foreign, is_rivals, may_hide_refund }
+        Settled { order, date, request, is_fresh, is_foreign, may_hide_refund }
     }
 
     /// For an order at the open number. Before claims, a refund did not name its payment. A guest never made one.

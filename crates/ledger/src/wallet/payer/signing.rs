@@ -3,8 +3,8 @@
 
 use harrow_base::RequestId;
 use harrow_charter::Charter;
+use rand::Rng;
 
-use super::holding::Moment;
 use super::{Payer, TakingsBounds};
 use crate::papers::{Deed, Mark, Order, PaidFor, Reason, SignedOrder};
 use crate::rules::Seq;
@@ -105,7 +105,8 @@ impl Payer {
 
     pub(super) fn sign_upkeep(&mut self, cx: &mut Context, deed: Deed) -> Option<Order> {
         self.may_begin_chain().then(|| {
-            let mark = self.draw_fence_mark(cx);
+            let mark = *self.fence_mark.insert(cx.dice.random());
+            self.note_void_signed(cx);
             self.append(cx, deed, Some(self.mark(mark)), PaidFor::Anything)
         })
     }
@@ -123,21 +124,25 @@ impl Payer {
             self.held.is_some() || self.account.round > 0,
             "only an epoch's holder signs in a direct round"
         );
+        assert!(!self.has_stood_down() || matches!(deed, Deed::Void(_)), "only the holder or a guest pays");
         let seq = self.next_free();
+        let takes_over = self.is_taking_over() && seq == self.account.next;
+        assert!(!takes_over || mark.is_some(), "no request is bound to a takeover's number");
+        let mark = mark.map(|mark| mark.with_takeover(takes_over));
         let order = Order {
             payer: self.member,
             seq,
             deed,
             mark,
             all_receipted: seq == self.account.next
-                && !self.is_guest
+                && self.is_holder()
                 && self.deliveries.are_receipted()
                 && self.found.is_empty(),
             round: self.held.map_or(0, |epoch| epoch.round_at(seq)),
             paid_for,
         };
         match self.account.signed {
-            None => (self.account.signed, self.signed_at) = (Some(order), Some(Moment::of(cx))),
+            None => self.account.signed = Some(order),
             Some(_) => self.account.ahead.push(order),
         }
         self.save(cx);
@@ -152,7 +157,7 @@ impl Payer {
     }
 
     pub fn is_open_number_free(&self) -> bool {
-        !self.is_blank && self.in_hand().is_none()
+        !self.is_blank() && self.in_hand().is_none()
     }
 
     /// The claim or the order that the device is putting forward at the open number.
@@ -161,7 +166,7 @@ impl Payer {
     }
 
     pub(super) fn mark(&self, random: u32) -> Mark {
-        Mark { is_guest: self.is_guest, ..Mark::new(random) }
+        Mark { is_guest: self.is_guest || self.has_stood_down(), ..Mark::new(random) }
     }
 
     /// The orders that are signed, from the open number on.
@@ -185,7 +190,7 @@ impl Payer {
         let stopped = (self.payments.first_in_line())
             .filter(|(_, keyed)| (keyed.wants_release || self.is_curbed()) && signed.payment().is_some());
         Some(stopped.map_or(signed, |(_, keyed)| {
-            let mark = Some(self.mark(keyed.mark));
+            let mark = Some(self.mark(keyed.mark).with_takeover(signed.takes_over()));
             let reason = if keyed.wants_release { Reason::Released } else { Reason::Refused };
             Order { deed: Deed::Void(reason), mark, paid_for: PaidFor::Anything, ..signed }
         }))

@@ -153,12 +153,12 @@ impl Payer {
         let is_answered = charter.steward().is_none()
             || place < self.inquiry.answered
             || self.deciding_curb(charter).is_some();
-        self.is_retired || is_answered && place < self.inquiry.witnessed
+        self.is_retired() || is_answered && place < self.inquiry.witnessed
     }
 
     /// Whether it is known that no taking from before the request at this place has been missed, or none could save it.
     pub fn knows_takings_for(&self, place: usize, payee: MemberId, charter: &Charter) -> bool {
-        place < self.inquiry.totalled || self.is_retired || charter.bars(self.member, payee)
+        place < self.inquiry.totalled || self.is_retired() || charter.bars(self.member, payee)
     }
 
     /// Whether the request ends, if it is [surely refused](Self::is_surely_refused).
@@ -218,7 +218,7 @@ impl Payer {
     /// A lowered limit that does not bind yet, and its amendment. The witnesses vote to heed it once the balance is within it.
     pub fn limit_to_heed(&self, charter: &Charter) -> Option<(u32, Amount)> {
         charter.limits(self.member).last().copied().filter(|&(amendment, limit)| {
-            !self.is_guest
+            self.is_holder()
                 && self.inquiry.ward_lacks.is_none_or(|first| amendment < first)
                 && charter.binding_limit(self.member, self.heeded) > limit
                 && self.heeded.is_none_or(|(heeded, _)| heeded < amendment)

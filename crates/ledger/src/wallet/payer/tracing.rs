@@ -67,8 +67,8 @@ impl Payer {
     ) {
         let (first_try, stage) = (self.first_try(request, &purchase), self.first_stage(&purchase, true));
         // A refusal takes a void, which the next try must find. A retired key can neither sign one nor pay that try.
-        let is_refused = self.is_retired && self.refuses_at_once(&purchase, takings, cx.charter);
-        let mark = self.flag_takeover(purchase.mark(request));
+        let is_refused = self.is_retired() && self.refuses_at_once(&purchase, takings, cx.charter);
+        let mark = purchase.mark(request);
         self.take(cx, request, purchase, mark, Binding::Id);
         if let Some((order, date)) = first_try {
             self.adopt(cx, request, &order, date);
@@ -77,13 +77,15 @@ impl Payer {
         }
     }
 
-    /// That of a new request which cannot join the line, since an order that the device has passed may duplicate it.
+    /// That of a new request which cannot join the line: an order that the device has passed may duplicate it, or the
+    /// handset has stood down.
     pub(super) fn first_stage(&self, purchase: &Purchase, may_be_repeat: bool) -> Option<Stage> {
         #[cfg(feature = "lying")]
         if self.skips_claims {
             return None;
         }
-        let is_doubtful = self.past.orders().any(|(order, _)| may_duplicate(order, purchase, may_be_repeat));
+        let is_doubtful = self.has_stood_down()
+            || self.past.orders().any(|(order, _)| may_duplicate(order, purchase, may_be_repeat));
         let unseen = self.past.unlisted_span().filter(|_| may_be_repeat || purchase.tag().is_some());
         let trace =
             |(from, until)| Trace { was_pending: false, from, until, epoch: Epoch::Unknown, is_doubtful };
@@ -92,7 +94,7 @@ impl Payer {
 
     /// For an order that the disk does not know, unless the member has said that the request is wanted all the same.
     pub(super) fn may_be_duplicate(&self, request: RequestId, keyed: &Keyed, order: &Order) -> bool {
-        !self.confirmed.contains_key(&request)
+        !self.confirmed.contains(&request)
             && may_duplicate(order, &keyed.purchase, keyed.may_be_repeat(request))
     }
 
@@ -185,11 +187,11 @@ impl Payer {
         // A page that ends where it begins has met a bypassed number, whose order may have been this request's.
         let is_bypassed = page.until == *first && *has_more && *first < trace.until;
         let mut is_unknowable = is_bypassed;
-        for (order, dates) in page.orders.iter().zip(&agreed.dates) {
+        for (order, &date) in page.orders.iter().zip(&agreed.dates) {
             trace.epoch = if order.seq == trace.from { trace.epoch } else { Epoch::Unknown }.after(order);
             trace.from = order.seq.saturating_add(1);
             if keyed.is_ended_by(order, trace.epoch) {
-                return Reading::Found(*order, dates.likely);
+                return Reading::Found(*order, date);
             } else if self.past.is_foreign(order.seq) {
                 trace.is_doubtful |= self.may_be_duplicate(request, keyed, order);
                 is_unknowable |= self.may_stand_for(order, keyed, cx.charter);

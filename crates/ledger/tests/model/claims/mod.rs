@@ -4,10 +4,12 @@
 //! - `liveness`: any five witnesses settle whatever honest devices have left half done.
 //! - `thief`: after a key that claims and splits rounds at will, a new key settles or bypasses the number, and safely.
 //! - `requests`: a request ends once, and every copy of its disk reads its fate rightly.
+//! - `tenure`: of a member's handsets only the last to take over pays.
 
 mod liveness;
 mod requests;
 mod safety;
+mod tenure;
 mod thief;
 
 use std::collections::HashSet;

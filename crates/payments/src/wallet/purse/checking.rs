@@ -9,7 +9,7 @@ use harrow_charter::{Address, MemberId, Urgency};
 use harrow_ledger::balance::{AccountEvidence, checked_at};
 use harrow_ledger::wallet::Payer;
 
-use super::shared_fence::{Claims, has_large_market};
+use super::shared_fence::has_large_market;
 use crate::message::{Message, news_for, noted_tag, notifying_seats};
 use crate::papers::{Check, Total};
 use crate::parameters::checks::*;
@@ -68,14 +68,19 @@ impl AccountCheck {
     }
 
     /// The balance has every payment, in or out, that was final by this reading of the handset's clock.
-    /// Takings go to the member's own handset, so a guest's balance is never checked.
-    pub fn checked_at(&self, payer: &Payer, till: &Till, claims: &Claims) -> Option<Time> {
+    /// Takings go to the handset that holds the account, so no other's balance is ever checked.
+    pub fn checked_at(&self, payer: &Payer, till: &Till) -> Option<Time> {
         let wards = till.drawers.iter().map(|drawer| (&drawer.held, &drawer.evidence));
-        checked_at(payer, &self.evidence, wards).filter(|_| !till.is_guest && !claims.is_wanted())
+        checked_at(payer, &self.evidence, wards)
+    }
+
+    /// No other device had got further with the account by this time.
+    pub fn confirmed_at(&self, payer: &Payer) -> Option<Time> {
+        self.evidence.current_at(payer)
     }
 
     pub fn recheck(&mut self, now: Time, payer: &Payer, till: &mut Till) {
-        if !till.is_guest && !payer.is_retired() {
+        if payer.is_holder() {
             self.evidence.doubt(now);
             till.doubt(now);
         }

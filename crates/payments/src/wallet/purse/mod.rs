@@ -18,13 +18,14 @@ mod settling;
 pub(super) mod shared_fence;
 mod signing;
 mod telling;
+mod watch;
 
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, MemberId, WardId};
+use harrow_charter::{Address, MemberId, Tenancy, WardId};
 use harrow_ledger::wallet::{Keyed, Payer, Stage};
 
 use self::checking::AccountCheck;
@@ -34,6 +35,7 @@ use self::refusals::Refusals;
 use self::rivals::Rivals;
 use self::shared_fence::Claims;
 use self::telling::Telling;
+use self::watch::Watch;
 use super::admission::Admission;
 use super::attempt::{Attempt, ask_nearby};
 use super::bustle::Bustle;
@@ -75,6 +77,9 @@ pub struct Purse {
     claims: Claims,
     account_check: AccountCheck,
     rivals: Rivals,
+    watch: Watch,
+    /// As the purse last acted on it.
+    tenancy: Tenancy,
 
     // As a payee, and as a stallholder.
     pub till: Till,
@@ -103,15 +108,15 @@ impl Purse {
         let payer = Payer::load(&mut turn.context(), member, secret, is_guest, disk, is_restart)?;
         let gaps = Gaps::load(member, disk, turn.charter)?;
         let mut till = Till::load(turn, member, is_guest, disk, is_restart)?;
-        // The disk is blank, or was marked as restored, or has met an order that it did not know.
-        let is_known_stale = is_restart && !is_guest && payer.account().must_read_first;
-        till.is_known_stale = is_known_stale;
+        till.is_known_stale = payer.is_behind();
         let mut purse = Self {
             member,
             ward,
             is_guest,
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
             days: day::Days::load(member, disk, payer.is_behind())?,
+            claims: Claims::new(turn, member, &payer),
+            tenancy: payer.tenancy(),
             payer,
             admission: Admission::new(member),
             attempt: None,
@@ -122,9 +127,9 @@ impl Purse {
             deliveries: Deliveries::default(),
             history: HistoryQueries::default(),
             gaps,
-            claims: Claims::new(turn, member, is_guest, is_restart, is_known_stale),
             account_check: AccountCheck::new(turn, member),
             rivals: Rivals::default(),
+            watch: Watch::new(turn.now),
             till,
         };
         if is_restart && !is_guest {
@@ -178,7 +183,7 @@ impl Purse {
         }
         let takings = self.till.bounds();
         if novelty == Novelty::New && !is_repeat {
-            self.payer.key_in(&mut turn.context(), request, purchase, takings, self.claims.is_wanted());
+            self.payer.key_in(&mut turn.context(), request, purchase, takings);
         } else {
             self.payer.key_in_repeatable(&mut turn.context(), request, purchase, takings);
         }
@@ -205,12 +210,13 @@ impl Purse {
     }
 
     pub fn handle_amendment(&mut self, turn: &mut Turn) {
-        self.payer.handle_amendment(turn.charter);
+        self.payer.handle_amendment(&mut turn.context());
         self.account_check.handle_amendment(turn, &mut self.till);
     }
 
     /// Does whatever is due. Returns what the handset's clerk is to send.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) -> Option<Handover> {
+        self.follow_tenancy(turn);
         self.tend_day(turn);
         // The hold goes by the first in line, so one that cannot be decided gives way before that.
         if self.payer.is_open_number_free() && self.payer.payments().line().len() > 1 {
@@ -218,16 +224,18 @@ impl Purse {
         }
         self.admission.review(turn, &self.payer, self.attempt.as_mut(), &self.evidence, &self.till, bustle);
         self.refusals.handle_timeout(turn, &mut self.payer, &mut self.till, bustle);
-        self.claims.note_line_stalled(false);
+        self.claims.review(turn, &self.payer);
         if self.payer.is_blank() {
             self.history.catch_up(turn.now.max(self.listens_until));
         } else if self.payer.is_open_number_free() && !self.admission.is_holding() {
             self.sign_next(turn, bustle);
         }
         if self.is_checking() && self.account_check.needs_claim(&self.payer, &self.till) {
-            self.claims.want_now(turn.now);
+            self.claims.want_now(turn.now, &mut self.payer);
         }
         self.rivals.handle_timeout(turn, &self.payer, &mut self.till);
+        self.account_check.confirmed_at(&self.payer).inspect(|&at| self.watch.note_answer(at));
+        self.watch.handle_timeout(turn, &self.payer, &self.till);
         self.refuse_if_curbed(turn);
         let handover = if self.admission.is_holding() { None } else { self.tend_attempt(turn, bustle) };
         self.telling.handle_timeout(turn, self.payer.account().next, bustle.is_thronged(turn));
@@ -236,7 +244,9 @@ impl Purse {
         self.history.handle_timeout(turn, &mut self.payer, &self.till, self.listens_until);
         self.history.fetch_found(turn, self.member, &self.payer, &self.deliveries);
         self.evidence.vouchers.handle_timeout(turn, self.member);
-        self.till.handle_timeout(turn, self.payer.key(), !self.payer.is_retired());
+        if !self.payer.has_stood_down() {
+            self.till.handle_timeout(turn, self.payer.key(), !self.payer.is_retired());
+        }
         handover
     }
 
@@ -248,10 +258,11 @@ impl Purse {
             self.history.due(),
             self.refusals.due(),
             self.rivals.due(),
+            self.watch.due(),
             attempt,
             self.telling.due(),
             self.deliveries.due(),
-            self.till.due(),
+            self.till.due().filter(|_| !self.payer.has_stood_down()),
         ])
     }
 
@@ -266,7 +277,7 @@ impl Purse {
             && self.payer.deliveries().is_empty()
             && self.payer.found_paid().is_empty()
             && !self.payer.is_tracing()
-            && !self.is_in_doubt()
+            && !self.is_checking()
     }
 
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> Hearing {
@@ -277,7 +288,8 @@ impl Purse {
                 paid.iter().filter(|it| it.payer == member).for_each(|it| self.hear_receipt(turn, it.tag));
             }
             Message::Link { order, link, wants_receipt }
-                if order.payment().is_some_and(|(payee, _)| payee == self.member) && !self.is_guest =>
+                if order.payment().is_some_and(|(payee, _)| payee == self.member)
+                    && self.payer.is_holder() =>
             {
                 self.till.hear_link(turn, self.payer.key(), order, link);
                 if *wants_receipt {
@@ -303,15 +315,17 @@ impl Purse {
             }
             Message::Signed { draft: Draft::Check(check), .. } if check.member == self.member => {
                 if self.account_check.hear(turn, &self.payer, &mut self.till, check) {
-                    self.claims.want_now(turn.now);
+                    self.claims.want_now(turn.now, &mut self.payer);
                 }
             }
             Message::Notice { member, takings, .. }
-                if *member == self.member && !self.is_guest && takings.len() == self.till.drawers.len() =>
+                if *member == self.member
+                    && self.payer.is_holder()
+                    && takings.len() == self.till.drawers.len() =>
             {
                 self.till.hear_notice(turn, self.payer.key(), takings);
             }
-            &Message::Owed { payer, seq, payee } if payee == self.member && !self.is_guest => {
+            &Message::Owed { payer, seq, payee } if payee == self.member && self.payer.is_holder() => {
                 self.till.hear_owed(turn, self.payer.key(), payer, seq);
             }
             Message::Listed { ward, listing } if listing.member == self.member => {
@@ -341,8 +355,8 @@ impl Purse {
                 }
             }
             Message::Nudge { payer, seq } if *payer == self.member => {
-                if !self.is_guest && self.gaps.hear_nudge(turn, &self.payer, from, *seq) {
-                    self.claims.want_now(turn.now);
+                if self.payer.is_holder() && self.gaps.hear_nudge(turn, &self.payer, from, *seq) {
+                    self.claims.want_now(turn.now, &mut self.payer);
                 }
             }
             _ => return Hearing::NotOurs,

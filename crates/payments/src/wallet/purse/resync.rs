@@ -4,11 +4,12 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_ledger::wallet::CaughtUp;
+use harrow_charter::Tenancy;
+use harrow_ledger::wallet::{CaughtUp, DeviceState};
 
 use super::Purse;
 use crate::message::Nonce;
-use crate::papers::{HistoryAnswer, Order};
+use crate::papers::HistoryAnswer;
 use crate::turn::Turn;
 use crate::wallet::Heard;
 use crate::wallet::bustle::Bustle;
@@ -16,29 +17,43 @@ use crate::wallet::bustle::Bustle;
 impl Purse {
     /// The balance has every payment, in or out, that was final by this reading of the handset's clock.
     pub(in crate::wallet) fn checked_at(&self) -> Option<Time> {
-        self.account_check.checked_at(&self.payer, &self.till, &self.claims)
+        self.account_check.checked_at(&self.payer, &self.till)
     }
 
     pub fn is_checked(&self) -> bool {
         self.checked_at().is_some()
     }
 
-    /// Answers are tagged for the account's present key, so a retired one is never checked, and never waits to be.
+    /// Only the holder's balance is ever checked, so no other device waits for that.
     pub(in crate::wallet) fn is_checking(&self) -> bool {
-        !self.is_guest && !self.payer.is_retired() && !self.is_checked()
+        self.payer.is_holder() && !self.is_checked()
     }
 
-    pub(super) fn is_in_doubt(&self) -> bool {
-        self.claims.is_wanted() || self.is_checking()
-    }
-
-    /// Whether the disk is known to have lacked no order of the account, at some time since the start.
+    /// Whether the disk is known to lack no order of the account.
     pub(super) fn is_current(&self) -> bool {
-        !self.payer.is_unfenced() || self.is_checked()
+        self.payer.state() == DeviceState::Current || self.is_checked()
     }
 
-    pub(in crate::wallet) fn catch_up(&mut self, now: Time) {
-        self.history.catch_up(now);
+    pub(in crate::wallet) fn suspect_takeover(&mut self, now: Time) {
+        // An order that is in hand will find that out for itself.
+        if self.payer.is_holder() && self.payer.is_open_number_free() && self.watch.heeds_hint(now) {
+            self.history.catch_up(now);
+        }
+    }
+
+    pub(in crate::wallet) fn note_balance_shown(&mut self, now: Time) {
+        self.watch.note_shown(now);
+    }
+
+    pub(super) fn follow_tenancy(&mut self, turn: &Turn) {
+        match (core::mem::replace(&mut self.tenancy, self.payer.tenancy()), self.tenancy) {
+            (before, now) if before == now => {}
+            // Payers may have given their certificates to another handset, or to a life that this one has forgotten.
+            (_, Tenancy::TakingOver) => self.ask_recheck(turn.now),
+            // It signs nothing more, so only the history can show which of its requests have ended.
+            (_, Tenancy::StoodDown) => self.history.catch_up(turn.now),
+            (_, Tenancy::Holds(_)) => {}
+        }
     }
 
     pub(in crate::wallet) fn ask_recheck(&mut self, now: Time) {
@@ -51,16 +66,17 @@ impl Purse {
     }
 
     pub(super) fn hear_history(&mut self, turn: &mut Turn, answer: &HistoryAnswer, tag: Nonce) {
-        let was_current = self.is_current();
+        if self.watch.hear(turn.now, &self.payer, answer) {
+            return self.history.catch_up(turn.now);
+        }
         let Some(CaughtUp { settled, has_skipped, may_hide_refunds, .. }) =
             self.history.hear(turn, &mut self.payer, answer, tag)
         else {
             return;
         };
-        settled.into_iter().for_each(|it| self.follow_settling(turn, it, was_current));
+        settled.into_iter().for_each(|it| self.follow_settling(turn, it));
         if has_skipped {
             self.rivals.note_spending_elsewhere(turn, &self.payer, &mut self.till);
-            self.seek_head(turn);
         }
         if may_hide_refunds {
             self.note_unnamed_refund(turn, None);
@@ -82,26 +98,5 @@ impl Purse {
         self.history.note_found();
         numbers.into_iter().for_each(|seq| self.deliveries.begin(turn, &self.payer, seq, true, bustle));
         true
-    }
-
-    /// The open number has been settled by an order from another of the member's handsets. It may be from a forgotten life of
-    /// this one instead, unless the disk `was_current`.
-    pub(super) fn meet_rival(&mut self, turn: &mut Turn, order: &Order, was_current: bool) {
-        if order.is_unique() && was_current {
-            self.payer.suspect_rival(&mut turn.context());
-            // Payers may have given their certificates to that other handset.
-            self.till.doubt(turn.now);
-        }
-    }
-
-    /// Other devices have used the account, and may have gone further. One that has only met answers to its fence finds out
-    /// by a check, since two claims at one number end in another fence.
-    pub(super) fn seek_head(&mut self, turn: &mut Turn) {
-        if self.payer.has_met_only_answers() {
-            self.claims.leave_to_check();
-            self.ask_recheck(turn.now);
-        } else {
-            self.claims.want_soon(turn);
-        }
     }
 }

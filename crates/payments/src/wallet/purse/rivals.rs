@@ -41,10 +41,10 @@ impl Rivals {
         }
     }
 
-    /// The witnesses cannot tell two handsets with one key apart, so one that may have a rival asks now and then.
+    /// A handset that has been replaced takes payments until it learns of that, so its replacement asks now and then.
     pub fn handle_timeout(&mut self, turn: &mut Turn, payer: &Payer, till: &mut Till) {
         let due = &mut self.check_at;
-        if !payer.may_have_rival() || payer.is_retired() || till.is_guest {
+        if !payer.may_have_rival() || !payer.is_holder() {
             return *due = None;
         } else if due.is_some_and(|due| turn.now < due) {
             return;

@@ -20,10 +20,10 @@ impl Purse {
         bustle: &Bustle,
     ) -> bool {
         self.tend_day(turn);
-        // A receipt under a key that has been moved could only stop its payer from finding the member's new handset.
-        let is_paid = !self.payer.is_retired() && self.till.hear_certificate(turn, heard, bustle);
+        // A receipt from a handset that has been replaced could only stop its payer from finding the new one.
+        let is_paid = self.payer.is_holder() && self.till.hear_certificate(turn, heard, bustle);
         let (certificate, mut is_payer) = (heard.certificate, self.hear_claim(turn, heard));
-        while let Some((place, order)) =
+        while let Some((place, _)) =
             certificate.order_of(self.member, self.payer.account().next).filter(|_| !self.payer.is_blank())
         {
             is_payer = true;
@@ -33,21 +33,17 @@ impl Purse {
                 }
                 break;
             } else if !heard.verify(turn).is_some_and(|certificate| self.settle(turn, certificate, bustle)) {
-                if self.payer.must_have_dated(&turn.context(), order, certificate.batch.stamp)
-                    && heard.is_genuine(turn)
-                {
-                    self.history.catch_up(turn.now);
-                }
                 break;
             }
         }
         // Another device has gone on with the account. An order that is signed will find that out for itself.
-        let may_fence = !self.is_guest && self.payer.is_open_number_free() && !self.claims.is_wanted();
+        let may_fence =
+            self.payer.is_holder() && self.payer.is_open_number_free() && !self.payer.doubts_disk();
         let is_later =
             |(_, order): (_, &Order)| order.payer == self.member && order.seq > self.payer.account().next;
         let is_behind = may_fence && certificate.certified().any(is_later) && heard.is_genuine(turn);
         if is_behind {
-            self.claims.want_now(turn.now);
+            self.claims.want_now(turn.now, &mut self.payer);
         }
         let is_found = self.hear_found(turn, heard, bustle);
         is_paid
@@ -65,7 +61,6 @@ impl Purse {
             self.hear_refusal(turn, heard, place);
         } else if heard.verify(turn).is_some_and(|it| self.payer.hear_claim(&mut turn.context(), it)) {
             self.attempt = None;
-            self.claims.note_certified();
             self.account_check.note_own_order();
             self.history.note_caught_up();
         }
@@ -74,7 +69,7 @@ impl Purse {
 
     /// Says whether the certificate settled the open number.
     fn settle(&mut self, turn: &mut Turn, certificate: Verified<&Certificate>, bustle: &Bustle) -> bool {
-        let (was_current, was_walking) = (self.is_current(), is_walking(&self.payer));
+        let was_walking = is_walking(&self.payer);
         self.telling.note_orders(&self.payer);
         let Some(settled @ Settled { order, request, .. }) =
             self.payer.settle(&mut turn.context(), certificate)
@@ -87,7 +82,7 @@ impl Purse {
         if order.payment().is_none() || request.is_none() {
             self.gaps.keep_spare(turn, &certificate);
         }
-        self.follow_settling(turn, settled, was_current);
+        self.follow_settling(turn, settled);
         if settled.is_foreign && was_walking {
             self.history.catch_up(turn.now);
         }
@@ -95,21 +90,13 @@ impl Purse {
     }
 
     /// For each number that the device has passed, by its certificate or by the history.
-    pub(super) fn follow_settling(&mut self, turn: &mut Turn, settled: Settled, was_current: bool) {
-        let Settled { order, date, request, is_fresh, is_foreign, is_rivals, may_hide_refund } = settled;
+    pub(super) fn follow_settling(&mut self, turn: &mut Turn, settled: Settled) {
+        let Settled { order, date, request, is_fresh, is_foreign, may_hide_refund } = settled;
         if let Some(request) = request.filter(|_| !is_fresh) {
             self.date_refund(turn, request, date);
         }
-        if is_rivals {
-            self.meet_rival(turn, &order, was_current);
-        }
-        if is_foreign {
-            self.seek_head(turn);
-        } else if is_fresh {
+        if is_fresh && !is_foreign {
             self.account_check.note_own_order();
-            if order.mark.is_some() {
-                self.claims.note_certified();
-            }
         }
         // The amendment for which the witnesses turned it down may have come since.
         let refused = request.filter(|_| is_fresh && order.deed == Deed::Void(Reason::Refused));
@@ -130,7 +117,6 @@ impl Purse {
         let Some(refunded) = self.payer.hear_bypass(&mut turn.context(), bypass) else { return };
         self.attempt = None;
         refunded.into_iter().for_each(|payee| self.note_unnamed_refund(turn, Some(payee)));
-        self.claims.want_soon(turn);
         show_last(turn, &self.payer, Address::Ward(self.ward), Urgency::Payment);
     }
 }

@@ -6,7 +6,7 @@
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{MemberId, Ward};
-use harrow_ledger::wallet::Payer;
+use harrow_ledger::wallet::{DeviceState, Payer};
 use rand::Rng;
 
 use crate::turn::{Turn, earliest};
@@ -91,9 +91,8 @@ fn shift_after(turn: &Turn, member: MemberId, earliest: Time) -> Time {
 
 pub(super) struct Claims {
     member: MemberId,
-    is_guest: bool,
-    /// When to claim, if there is cause to think that the disk lacks an order.
-    fence_at: Option<Time>,
+    /// When to claim or sign a void, if the payer doubts its disk or owes an order.
+    due_at: Option<Time>,
     /// No request in line could be decided in the last turn, so a claim or a fence may go first.
     is_line_stalled: bool,
     /// The next chance to share one with the neighbours, until the first since the start is made.
@@ -101,51 +100,33 @@ pub(super) struct Claims {
 }
 
 impl Claims {
-    pub fn new(
-        turn: &mut Turn,
-        member: MemberId,
-        is_guest: bool,
-        is_restart: bool,
-        is_known_stale: bool,
-    ) -> Self {
-        let fence_at = is_known_stale.then(|| turn.after_about(FENCE_DELAY));
-        let appointment =
-            Appointment::first(turn, member).filter(|_| is_restart && !is_guest && !is_known_stale);
-        Self { member, is_guest, fence_at, is_line_stalled: false, appointment }
+    pub fn new(turn: &mut Turn, member: MemberId, payer: &Payer) -> Self {
+        let may_wait = payer.is_holder() && payer.state() == DeviceState::Claiming;
+        let appointment = Appointment::first(turn, member).filter(|_| may_wait);
+        Self { member, due_at: None, is_line_stalled: false, appointment }
     }
 
-    /// Whether there is cause to think that the disk lacks an order.
-    pub fn is_wanted(&self) -> bool {
-        self.fence_at.is_some()
+    /// Sets the timers by the payer's state, as a turn begins.
+    pub fn review(&mut self, turn: &mut Turn, payer: &Payer) {
+        self.is_line_stalled = false;
+        self.due_at = (payer.doubts_disk() || payer.owes_order())
+            .then(|| self.due_at.unwrap_or_else(|| turn.after_about(FENCE_DELAY)));
+        self.appointment.take_if(|_| !payer.is_holder() || payer.state() == DeviceState::Current);
     }
 
     pub fn is_due(&self, now: Time) -> bool {
-        self.fence_at.is_some_and(|at| at <= now)
+        self.due_at.is_some_and(|at| at <= now)
     }
 
-    pub fn want_now(&mut self, now: Time) {
-        self.fence_at = Some(self.fence_at.map_or(now, |at| at.min(now)));
-    }
-
-    pub fn want_soon(&mut self, turn: &mut Turn) {
-        if !self.is_guest {
-            self.fence_at = self.fence_at.or_else(|| Some(turn.after_about(FENCE_DELAY)));
-        }
-    }
-
-    /// A check will tell instead whether the disk lacks an order.
-    pub fn leave_to_check(&mut self) {
-        self.fence_at = None;
+    /// There is a sign that the disk lacks an order.
+    pub fn want_now(&mut self, now: Time, payer: &mut Payer) {
+        payer.suspect_lag();
+        self.due_at = payer.doubts_disk().then(|| self.due_at.map_or(now, |at| at.min(now)));
     }
 
     /// A claim that something waits for goes at once.
     pub fn cancel_appointment(&mut self) {
         self.appointment = None;
-    }
-
-    /// A claim or a marked order of this run is certified.
-    pub fn note_certified(&mut self) {
-        (self.fence_at, self.appointment) = (None, None);
     }
 
     pub fn note_line_stalled(&mut self, is_stalled: bool) {
@@ -155,7 +136,7 @@ impl Claims {
     pub fn due(&self, payer: &Payer) -> Option<Time> {
         let is_free = || payer.is_open_number_free() && payer.payments().first_in_line().is_none();
         earliest([
-            self.fence_at.filter(|_| self.is_line_stalled || is_free()),
+            self.due_at.filter(|_| self.is_line_stalled || is_free()),
             self.appointment.map(|it| it.offer_at).filter(|_| is_free()),
         ])
     }
@@ -170,7 +151,7 @@ impl Claims {
     pub fn is_unhurried(&self, turn: &Turn, payer: &Payer, bustle: &Bustle) -> bool {
         payer.in_hand().is_some_and(|order| order.is_claim())
             && payer.payments().first_in_line().is_none()
-            && self.fence_at.is_none()
+            && self.due_at.is_none()
             && has_large_market(turn, self.member)
             && !bustle.is_at_market(turn)
     }

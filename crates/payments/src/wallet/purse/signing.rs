@@ -49,9 +49,6 @@ impl Purse {
             self.account_check.note_signing(turn.now);
         } else if self.payer.is_unlocking() && !was_unlocking {
             self.sign_next(turn, bustle);
-        } else if self.payer.is_behind() && !self.payer.is_retired() {
-            // Whatever it has had settled, and in whichever run, none of that was a takeover.
-            self.claims.want_soon(turn);
         }
     }
 

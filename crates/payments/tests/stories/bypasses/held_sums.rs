@@ -29,6 +29,7 @@ fn the_larger_sum_is_held_back_even_from_a_blank_handset_and_from_altered_firmwa
     assert_eq!(balances(&exchange), [-1, 0, 1, 0]);
     exchange.witnesses(ANN).into_iter().for_each(|witness| exchange.switch_on(witness));
     exchange.restart_from(handset(ANN), Default::default());
+    exchange.wait_s(600);
     assert_ann_can_spend(&mut exchange, LIMIT - 301);
 }
 
@@ -51,6 +52,7 @@ fn a_payment_that_two_liars_hid_outlives_the_bypass_and_weeks_of_closings() {
     assert_eq!(balances(&exchange), [100 - limit, limit + 200, limit - 300, -limit]);
     // The difference is free again.
     exchange.restart_from(handset(ANN), Default::default());
+    exchange.wait_s(600);
     assert_ann_can_spend(&mut exchange, 100);
 }
 
@@ -68,6 +70,7 @@ fn a_handset_frees_the_difference_when_the_smaller_payment_turns_up() {
 fn and_so_does_one_that_passed_the_bypass_by_the_history() {
     let (mut exchange, hidden) = bypassed();
     exchange.restart_from(handset(ANN), Default::default());
+    exchange.wait_s(600);
     exchange.wait_s(HOUR_S);
     show(&mut exchange, &hidden, DAN);
     exchange.wait_s(48 * HOUR_S);

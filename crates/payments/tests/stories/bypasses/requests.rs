@@ -293,6 +293,7 @@ fn a_copy_of_a_blank_handset_does_not_skip_the_number_at_which_its_request_is_un
     let pay_from_blank = |exchange: &mut Exchange, times| {
         exchange.heal();
         exchange.restart_from(handset(ANN), Default::default());
+        exchange.wait_s(10);
         for _ in 0..times {
             exchange.pay(ANN, CAT, 1);
             exchange.wait_s(80);

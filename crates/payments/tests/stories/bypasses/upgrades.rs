@@ -1,6 +1,5 @@
 //! Splits from before there were prevotes.
 
-use harrow_base::RequestId;
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::MemberId;
 use harrow_ledger::papers::{Batch, Clearance, Grounds, Mark, Order, Stamp};
@@ -108,8 +107,7 @@ fn assert_is_shown_and_bypassed(votes: &[OldVote]) {
     move_key(&mut exchange, 1..=1);
     exchange.restart_from(handset(ANN), Disk::new());
     assert_ann_can_spend(&mut exchange, LIMIT - 300);
-    // Both payments of the blank handset, which meets orders that it does not know.
-    exchange.assert_asked_about(&[1, 2].map(|later| RequestId(request.0 + later)));
+    exchange.assert_asked_about(&[]);
 }
 
 #[test]
@@ -123,5 +121,5 @@ fn one_of_three_to_two_is_settled_once_all_seven_answer() {
     exchange.witnesses(ANN)[5..].iter().for_each(|&witness| exchange.switch_on(witness));
     exchange.wait_s(3 * HOUR_S);
     assert_eq!((exchange.outcome(request), balances(&exchange)), (Some(Completed), [-201, 0, 1, 200]));
-    exchange.assert_asked_about(&[request]);
+    exchange.assert_asked_about(&[]);
 }

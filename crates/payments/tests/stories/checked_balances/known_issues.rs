@@ -14,6 +14,7 @@ fn a_balance_is_not_called_checked_once_another_handset_has_spent_from_it() {
     exchange.settle_from(ANN, Disk::new());
     let replacement = exchange.set_aside(ANN);
     exchange.resume(lost);
+    exchange.is_held_wanted = Some(true);
     exchange.pay(ANN, BEN, 20);
     exchange.wait_s(600);
     assert_eq!(exchange.balance(ANN), -20);

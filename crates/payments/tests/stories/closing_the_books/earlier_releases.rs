@@ -37,7 +37,7 @@ fn a_blank_handsets_payment_outlives_a_restart_though_the_first_release_closed_t
     exchange.restart_from(handset(ANN), disk);
     exchange.wait_s(4 * 3600);
     assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it is not paid");
-    exchange.assert_asked_about(&requests);
+    exchange.assert_asked_about(&[]);
 }
 
 /// Its mark may have the top bit, and the handset's clock makes it young.

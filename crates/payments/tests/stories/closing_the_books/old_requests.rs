@@ -146,7 +146,7 @@ fn it_completes_even_if_its_payee_has_lost_its_disk_too() {
 }
 
 #[test]
-fn a_payment_on_a_spare_device_that_was_switched_off_for_days_is_held() {
+fn a_payment_on_a_spare_device_that_was_switched_off_for_days_is_held_if_its_payee_was_paid_meanwhile() {
     let mut exchange = a_week_after_trade();
     exchange.is_held_wanted = Some(false);
     exchange.mute(GUEST);
@@ -155,11 +155,13 @@ fn a_payment_on_a_spare_device_that_was_switched_off_for_days_is_held() {
     exchange.wait_s(60);
     exchange.switch_off(GUEST);
     exchange.heal();
+    exchange.pay(ANN, CAT, 499);
+    trade(&mut exchange, ANN, BEN);
     exchange.wait_s(4 * 86_400);
 
     exchange.switch_on(GUEST);
     exchange.settle();
-    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Released), 0));
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Released), 499));
     exchange.assert_asked_about(&[request]);
 }
 
@@ -298,12 +300,12 @@ fn a_payment_on_a_backup_older_than_the_books_is_held_once_another_handset_has_t
     exchange.wait_s(3600);
 
     exchange.bring_back(lost);
-    exchange.pay(ANN, DAN, 1);
+    let later = exchange.pay(ANN, DAN, 1);
     exchange.wait_s(600);
     exchange.switch_on(handset(CAT));
     exchange.settle();
     assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Released), 500), "paid twice");
-    exchange.assert_asked_about(&[request]);
+    exchange.assert_asked_about(&[request, later]);
 }
 
 /// The handset cannot tell a restart from a restore, but the closed books show that no forgotten life has ended it.
@@ -315,7 +317,7 @@ fn a_new_payment_on_a_blank_handset_is_made_though_the_power_fails_before_the_wa
     let (requests, disk) = pay_and_back_up(&mut exchange, 1);
     restore_and_settle(&mut exchange, disk);
     assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it was not made");
-    exchange.assert_asked_about(&requests);
+    exchange.assert_asked_about(&[]);
 }
 
 /// Nobody has told the handset that it is behind.
@@ -328,7 +330,7 @@ fn so_is_one_on_an_old_backup_that_was_put_back_by_hand() {
     let (requests, disk) = pay_and_back_up(&mut exchange, 1);
     restore_and_settle(&mut exchange, disk);
     assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it was not made");
-    exchange.assert_asked_about(&requests);
+    exchange.assert_asked_about(&[]);
 }
 
 /// It never meets the takeover, and looks like an old backup with a new payment, but for the request's age.
@@ -382,11 +384,11 @@ fn a_guest_that_was_last_used_before_the_closing_can_pay() {
     exchange.settle();
 }
 
-/// One that is over a day old may be a lost handset's, and is never signed from the backup.
+/// It is held only if the payee has been paid since, as they are in the second case.
 #[test]
 fn a_young_request_on_an_old_backup_keeps_one_outcome_whatever_restarts_follow() {
     let cases =
-        [(0, 0, Completed, 500), (0, 2, Released, 0), (600, 0, Completed, 500), (600, 2, Completed, 500)];
+        [(0, 0, Completed, 500), (0, 2, Released, 1), (600, 0, Completed, 500), (600, 2, Completed, 500)];
     for (lived_s, days_off, outcome, paid) in cases {
         let mut exchange = a_week_after_trade();
         exchange.is_held_wanted = Some(outcome == Completed);
@@ -396,13 +398,18 @@ fn a_young_request_on_an_old_backup_keeps_one_outcome_whatever_restarts_follow()
             exchange.wait_s(lived_s);
         }
         exchange.switch_off(handset(ANN));
+        if outcome == Released {
+            exchange.switch_on(GUEST);
+            exchange.pay_from(GUEST, ANN, CAT, 1);
+        }
         exchange.wait_s(days_off * DAY_S);
-        let mut held = if lived_s == 0 { &requests[..] } else { &[] };
+        let mut held = if outcome == Released { &requests[..] } else { &[] };
         for _ in 0..2 {
             restore_and_settle(&mut exchange, backup.clone());
             assert_eq!(exchange.outcome(requests[0]), Some(outcome));
             exchange.assert_asked_about(std::mem::take(&mut held));
             exchange.is_held_wanted = Some(outcome != Completed);
+            exchange.take_back(ANN);
             exchange.pay(ANN, BEN, 1);
             exchange.settle();
         }

@@ -51,7 +51,7 @@ fn nor_does_one_that_restarts_after_a_new_payment_was_keyed_in() {
     exchange.switch_on(handset(ANN));
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
-    exchange.assert_asked_about(&[request]);
+    exchange.assert_asked_about(&[]);
     assert!(tries(&exchange) < 20, "it walked");
 }
 
@@ -93,7 +93,7 @@ fn a_device_does_not_skip_the_number_at_which_its_request_was_paid() {
             (exchange.outcome(request), exchange.balance(CAT)),
             (Some(Completed), 500 + i128::from(is_followed))
         );
-        exchange.assert_asked_about(&[request]);
+        exchange.assert_asked_about(&[]);
     }
 }
 
@@ -116,7 +116,7 @@ fn nor_if_a_copy_of_its_disk_has_paid_it_within_minutes() {
     exchange.restart_from(handset(ANN), copy.clone());
     exchange.wait_s(200);
     assert_eq!(exchange.outcome(request), Some(Completed));
-    exchange.assert_asked_about(&[request]);
+    exchange.assert_asked_about(&[]);
     for _ in 0..20 {
         exchange.pay(ANN, DAN, 1);
         exchange.wait_s(10);

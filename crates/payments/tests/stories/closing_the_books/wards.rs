@@ -51,6 +51,7 @@ fn a_certificate_that_turns_up_after_the_closing_is_not_counted_again() {
 #[test]
 fn a_batch_that_is_kept_for_one_payers_sake_does_not_pay_the_others_payee_twice() {
     let mut exchange = Exchange::new();
+    exchange.is_held_wanted = Some(true);
     let deed = Deed::Pay { payee: BEN, amount: amount(30) };
     let orders = [ANN, CAT].map(|payer| Order::plain(payer, 0, deed).sign(&secret(payer), &exchange.charter));
     let submission = Submission::gather(&orders, Stamp::at(exchange.now), &exchange.charter).unwrap();

@@ -1,4 +1,4 @@
-//! A replacement's checked balance stays true while the lost handset trades.
+//! A replacement's checked balance stays true while the lost handset takes payments, or a guest pays.
 
 use harrow_base::Duration;
 use harrow_base::disk::Disk;
@@ -26,10 +26,14 @@ fn a_replacement_learns_what_the_lost_handset_has_since_paid_and_been_paid() {
     let replacement = exchange.set_aside(ANN);
 
     exchange.restart_from(handset(ANN), lost_disk);
+    exchange.is_held_wanted = Some(true);
     exchange.pay(ANN, BEN, 2000);
     exchange.pay(CAT, ANN, 50);
     exchange.settle();
     exchange.bring_back(replacement);
+    exchange.wait_s(3600);
+    assert!(exchange.wallet(ANN).stood_down().eq([ANN]), "the first handset has taken the account back");
+    exchange.take_back(ANN);
     exchange.settle();
     assert_eq!(exchange.balance(ANN), -2950);
 }
@@ -55,10 +59,10 @@ fn a_replacements_balance_is_dated_before_the_lost_handset_was_paid_and_a_check_
     exchange.assert_balance_is_dated(ANN, exchange.now - Duration::from_secs(300), -950);
 }
 
-/// The replacement hears exactly the same as if the lost handset had paid nothing.
+/// The replacement hears exactly the same as if the guest had paid nothing.
 #[test]
-fn a_new_taking_does_not_date_a_replacements_balance_after_the_lost_handsets_payment() {
-    let mut exchange = after_the_lost_handset_paid_its_own_member();
+fn a_new_taking_does_not_date_a_replacements_balance_after_a_guests_payment() {
+    let mut exchange = after_a_guest_paid_its_own_member();
     let paid_from = exchange.now - Duration::from_secs(1200);
     exchange.lose(|_, _, it| is_drafting(it));
     exchange.pay(CAT, ANN, 50);
@@ -67,23 +71,24 @@ fn a_new_taking_does_not_date_a_replacements_balance_after_the_lost_handsets_pay
     exchange.assert_balance_is_dated(ANN, paid_from, 30);
 }
 
-/// Ann's replacement is back in reach. Meanwhile the lost handset has paid Ben 20, and then herself 5,000.
-fn after_the_lost_handset_paid_its_own_member() -> Exchange {
-    let (mut exchange, lost) = with_a_replacement();
+/// Ann's replacement is back in reach. Meanwhile a guest has paid Ben 20, and then Ann herself 5,000.
+fn after_a_guest_paid_its_own_member() -> Exchange {
+    let (mut exchange, _) = with_a_replacement();
     let replacement = exchange.set_aside(ANN);
-    exchange.resume(lost);
+    exchange.switch_on(GUEST);
     for (payee, sum) in [(BEN, 20), (ANN, 5000)] {
-        exchange.pay(ANN, payee, sum);
+        exchange.pay_from(GUEST, ANN, payee, sum);
         exchange.wait_s(600);
     }
-    assert_eq!(exchange.balance(ANN), -20);
+    exchange.switch_off(GUEST);
+    assert_eq!(exchange.audit().balances[&ANN], -20);
     exchange.bring_back(replacement);
     exchange
 }
 
 #[test]
 fn a_replacement_that_overhears_that_payment_does_not_count_it_as_a_checked_taking() {
-    let mut exchange = after_the_lost_handset_paid_its_own_member();
+    let mut exchange = after_a_guest_paid_its_own_member();
     let witness = exchange.witnesses(ANN)[0];
     let mut log = certificates(&exchange.disks[&witness]).unwrap().into_iter();
     let certificate = log.find(|it| it.certified().any(|(_, order)| order.amount() == 5000)).unwrap();
@@ -158,6 +163,11 @@ fn behind_the_replacements_back(act: impl FnOnce(&mut Exchange)) -> Exchange {
     exchange
 }
 
+fn pay_from_a_guest(exchange: &mut Exchange) {
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, BEN, 1000);
+}
+
 /// Whether Ann's handset calls any other balance checked, at any minute of the next day.
 fn is_ever_stale(exchange: &mut Exchange, balance: i128) -> bool {
     (0..24 * 60).any(|_| {
@@ -184,8 +194,8 @@ fn two_witnesses_that_are_cut_off_with_a_replacement_do_not_renew_its_lease() {
 }
 
 #[test]
-fn a_replacement_that_comes_back_into_reach_is_not_checked_until_it_knows_what_the_lost_handset_paid() {
-    let mut exchange = behind_the_replacements_back(|exchange| _ = exchange.pay(ANN, BEN, 1000));
+fn a_replacement_that_comes_back_into_reach_is_not_checked_until_it_knows_what_a_guest_paid() {
+    let mut exchange = behind_the_replacements_back(pay_from_a_guest);
     exchange.mute(handset(ANN));
     exchange.wait_s(86_400);
     exchange.heal();
@@ -194,8 +204,8 @@ fn a_replacement_that_comes_back_into_reach_is_not_checked_until_it_knows_what_t
 }
 
 #[test]
-fn summaries_that_count_the_lost_handsets_payment_do_not_renew_a_replacements_lease() {
-    let mut exchange = behind_the_replacements_back(|exchange| _ = exchange.pay(ANN, BEN, 1000));
+fn summaries_that_count_a_guests_payment_do_not_renew_a_replacements_lease() {
+    let mut exchange = behind_the_replacements_back(pay_from_a_guest);
     // A certificate is a long frame, and a summary a short one.
     exchange.lose(|_, to, message| to == handset(ANN) && matches!(message, Message::Show { .. }));
     exchange.wait_s(LEASE_S);
@@ -218,7 +228,8 @@ fn an_answer_that_comes_late_does_not_give_a_replacement_a_new_lease() {
         exchange.heal();
         exchange.resume(lost);
         let (payer, payee) = if is_paid { (CAT, ANN) } else { (ANN, CAT) };
-        exchange.pay(payer, payee, 50);
+        exchange.switch_on(GUEST);
+        exchange.pay_from(if is_paid { handset(CAT) } else { GUEST }, payer, payee, 50);
         exchange.wait_s(600);
         exchange.mute(handset(ANN));
         exchange.resume(replacement);
@@ -230,13 +241,11 @@ fn an_answer_that_comes_late_does_not_give_a_replacement_a_new_lease() {
 }
 
 #[test]
-fn a_replacement_that_has_met_the_lost_handsets_order_learns_of_its_takings_within_three_questions() {
+fn a_replacement_that_has_met_a_guests_order_learns_of_the_lost_handsets_takings_within_three_questions() {
     let (mut exchange, lost) = with_a_replacement();
     let replacement = exchange.pause(handset(ANN));
-    exchange.resume(lost);
-    exchange.pay(ANN, BEN, 1000);
+    pay_from_a_guest(&mut exchange);
     exchange.wait_s(600);
-    let lost = exchange.pause(handset(ANN));
     exchange.resume(replacement);
     exchange.wait_s(3600);
     assert_eq!((exchange.is_balance_checked(handset(ANN), ANN), exchange.balance(ANN)), (true, -1000));
@@ -338,7 +347,7 @@ fn a_voucher_that_leaves_room_for_the_lost_handsets_taking_does_not_renew_a_repl
 }
 
 #[test]
-fn a_replacement_that_has_been_restarted_proves_its_takings_again_on_meeting_the_lost_handsets_order() {
+fn a_replacement_that_has_been_restarted_proves_its_takings_again_on_taking_the_account_back() {
     // So many that an unprompted proof is days away.
     let mut exchange = Exchange::with_neighbours(150);
     exchange.pay(ANN, BEN, 1000);
@@ -351,11 +360,16 @@ fn a_replacement_that_has_been_restarted_proves_its_takings_again_on_meeting_the
     let replacement = exchange.set_aside(ANN);
 
     exchange.restart_from(handset(ANN), lost_disk);
+    exchange.is_held_wanted = Some(true);
     exchange.pay(ANN, BEN, 2000);
+    exchange.wait_s(600);
     exchange.pay(CAT, ANN, 50);
     exchange.wait_s(600);
     exchange.bring_back(replacement);
     exchange.wait_s(3 * 3600);
+    assert!(!exchange.is_balance_checked(handset(ANN), ANN));
+    exchange.take_back(ANN);
+    exchange.wait_s(3600);
     assert_eq!((exchange.is_balance_checked(handset(ANN), ANN), exchange.balance(ANN)), (true, -2950));
 }
 
@@ -366,8 +380,8 @@ fn a_replacements_balance_is_not_called_checked_just_after_the_lost_handset_was_
 }
 
 #[test]
-fn a_replacements_balance_is_not_called_checked_with_a_new_taking_and_without_the_lost_handsets_payment() {
-    let mut exchange = after_the_lost_handset_paid_its_own_member();
+fn a_replacements_balance_is_not_called_checked_with_a_new_taking_and_without_a_guests_payment() {
+    let mut exchange = after_a_guest_paid_its_own_member();
     exchange.pay(CAT, ANN, 50);
     exchange.wait_s(60);
     assert_true_or_unchecked(&mut exchange, ANN, 30);

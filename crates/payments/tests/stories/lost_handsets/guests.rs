@@ -92,6 +92,7 @@ fn a_guest_does_not_hold_new_spending_against_old_takings() {
     exchange.pay(DAN, ANN, 1000);
     exchange.settle();
     exchange.switch_on(GUEST);
+    exchange.wait_s(10);
     let is_own = |it: &Message| matches!(it, Message::Submit { .. });
     exchange.lose(move |from, _, it| from == GUEST && is_own(it));
     let request = exchange.pay_from(GUEST, ANN, BEN, 500);

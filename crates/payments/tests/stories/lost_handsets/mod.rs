@@ -7,6 +7,7 @@ mod recovery;
 mod repeats;
 mod shelved_payments;
 mod takeovers;
+mod tenure;
 
 use harrow_base::disk::Disk;
 

@@ -64,6 +64,7 @@ fn a_restored_handset_pays_again_for_a_new_purchase_of_the_same_sum() {
     exchange.restart_from(handset(ANN), backup);
     let again = exchange.pay(ANN, BEN, 500);
     exchange.settle();
+    exchange.answer(handset(ANN), &[again], &[]);
     assert_eq!((exchange.outcome(again), exchange.balance(BEN)), (Some(Completed), 1000));
 }
 

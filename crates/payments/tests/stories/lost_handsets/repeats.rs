@@ -28,6 +28,12 @@ fn pay_cat(exchange: &mut Exchange, id: RequestId, sum: u64) {
     send(exchange, id, purchase(ANN, CAT, sum, PaidFor::Anything));
 }
 
+/// A payment that is keyed in before the disk has caught up is held for any earlier one to its payee.
+fn confirm_if_held(exchange: &mut Exchange, id: RequestId) {
+    exchange.with_wallet(ANN, |wallet, turn| wallet.confirm(turn, id)).unwrap();
+    exchange.settle();
+}
+
 /// By Ann's present disk.
 fn listed(exchange: &mut Exchange, id: RequestId) -> Option<Outcome> {
     exchange.payments(ANN).iter().find(|it| it.request == id).unwrap().outcome
@@ -113,6 +119,7 @@ fn the_member_is_asked_if_the_same_was_paid_by_an_order_that_names_no_id() {
             pay_cat(exchange, ID, 100);
             pay_cat(exchange, OTHER_ID, 1);
             exchange.settle();
+            confirm_if_held(exchange, OTHER_ID);
             assert_eq!(exchange.balance(CAT), 101);
             exchange.answer(handset(ANN), &[ID], &[]);
             assert_eq!(exchange.balance(CAT), 201);
@@ -280,8 +287,9 @@ fn a_sale_that_a_lost_disk_has_paid_is_not_paid_again_unasked() {
     after_each_loss(
         |exchange| _ = buy(exchange, paid),
         |exchange| {
-            let [again, _] = [paid, unpaid].map(|number| buy(exchange, number));
+            let [again, other] = [paid, unpaid].map(|number| buy(exchange, number));
             exchange.settle();
+            confirm_if_held(exchange, other);
             assert_eq!(exchange.balance(CAT), 200, "the sale was paid twice");
             exchange.answer(handset(ANN), &[again], &[]);
             assert_eq!(exchange.balance(CAT), 300);

@@ -76,11 +76,12 @@ fn a_new_payment_on_an_old_backup_outlives_a_restart_though_it_meets_a_forgotten
 }
 
 #[test]
-fn a_payment_that_is_keyed_in_after_another_handset_was_used_goes_ahead() {
+fn a_payment_that_is_keyed_in_after_another_handset_was_used_goes_ahead_once_it_is_confirmed() {
     let (mut exchange, first) = with_a_replacement();
     exchange.resume(first);
     let request = exchange.pay(ANN, BEN, 800);
     exchange.settle();
+    exchange.answer(handset(ANN), &[request], &[]);
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
@@ -177,11 +178,12 @@ fn an_old_backups_payment_goes_ahead_though_a_guest_finishes_a_forgotten_order_l
     let request = exchange.pay(ANN, CAT, 5);
     exchange.wait_s(1800);
     exchange.switch_on(GUEST);
+    exchange.wait_s(10);
     exchange.pay_from(GUEST, ANN, DAN, 1);
     exchange.wait_s(600);
     exchange.settle();
     assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 800));
-    exchange.assert_asked_about(&[request]);
+    exchange.assert_asked_about(&[]);
 }
 
 #[test]
@@ -376,6 +378,7 @@ fn a_held_payment_outlives_a_restart_lets_others_pass_and_is_paid_once_for_all_c
     let (mut exchange, held) = with_a_held_payment();
     let copy = exchange.copy_disk(ANN);
     exchange.switch_on(handset(ANN));
+    exchange.take_back(ANN);
     let later = exchange.pay(ANN, CAT, 5);
     exchange.settle();
     assert_eq!([held, later].map(|it| exchange.outcome(it)), [None, Some(Completed)]);
@@ -388,6 +391,8 @@ fn a_held_payment_outlives_a_restart_lets_others_pass_and_is_paid_once_for_all_c
 #[test]
 fn a_payment_that_is_confirmed_behind_a_signed_one_is_not_taken_for_it_after_a_restart() {
     let (mut exchange, held) = with_a_held_payment();
+    exchange.take_back(ANN);
+    exchange.settle();
     exchange.mute(handset(ANN));
     let signed = exchange.pay(ANN, CAT, 5);
     exchange.with_wallet(ANN, |wallet, turn| wallet.confirm(turn, held)).unwrap();
@@ -500,14 +505,21 @@ fn and_though_the_takeover_lies_in_the_history_behind_an_older_one() {
 }
 
 #[test]
-fn a_blank_handset_pays_the_usual_sum_unasked_though_it_was_last_paid_a_minute_ago() {
-    let mut exchange = Exchange::in_use();
-    exchange.pay(ANN, BEN, 800);
-    exchange.wait_s(60);
-    exchange.restart_from(handset(ANN), Disk::new());
-    let request = exchange.pay(ANN, BEN, 800);
-    exchange.settle();
-    assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
+fn a_blank_handset_asks_about_the_usual_sum_only_until_it_has_read_the_history() {
+    for wait_s in [0, 10] {
+        let mut exchange = Exchange::in_use();
+        exchange.is_held_wanted = Some(true);
+        exchange.pay(ANN, BEN, 800);
+        exchange.wait_s(60);
+        exchange.restart_from(handset(ANN), Disk::new());
+        if wait_s > 0 {
+            exchange.wait_s(wait_s);
+        }
+        let request = exchange.pay(ANN, BEN, 800);
+        exchange.settle();
+        assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
+        exchange.assert_asked_about(&Vec::from_iter((wait_s == 0).then_some(request)));
+    }
 }
 
 /// Ann mislays her handset with a payment pending, pays again from a guest, and finds the handset after this further wait.
@@ -552,7 +564,6 @@ fn a_guests_young_request_is_held_though_its_second_try_was_backdated() {
 }
 
 #[test]
-#[should_panic(expected = "Ben was paid twice")]
 fn and_though_its_witnesses_have_restarted_since_the_second_try() {
     mislay_a_guest(false, true);
 }
@@ -582,7 +593,7 @@ fn mislay_a_guest(has_paid: bool, is_power_cut: bool) {
 }
 
 #[test]
-fn a_guest_pays_unasked_whom_the_members_handset_paid_just_before() {
+fn a_guest_asks_about_one_whom_the_members_handset_has_paid_unseen() {
     let mut exchange = Exchange::in_use();
     exchange.switch_on(GUEST);
     exchange.pay_from(GUEST, ANN, CAT, 1);
@@ -593,6 +604,7 @@ fn a_guest_pays_unasked_whom_the_members_handset_paid_just_before() {
     exchange.resume(away);
     let request = exchange.pay_from(GUEST, ANN, BEN, 800);
     exchange.wait_s(120);
+    exchange.answer(GUEST, &[request], &[]);
     assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
 }
 

@@ -23,6 +23,7 @@ fn a_restored_payers_old_certificate_is_not_tied_to_the_new_sale_of_a_blank_till
 
     let is_new_order = |message: &Message| matches!(message, Message::Submit { submission } if submission.batch.order_of(ANN, 2).is_some());
     exchange.lose(move |_, _, message| is_new_order(message));
+    exchange.is_held_wanted = Some(true);
     buy(&mut exchange, handset(ANN), 3);
     exchange.wait_s(900);
     assert_eq!(exchange.wallet(VENDOR).takings().len(), 2, "the old certificates have come back");

@@ -374,7 +374,8 @@ impl Purse {
     }
 
     pub(super) fn doubts(&self) -> Doubts {
-        let may_lack_refunds = self.days.has_started_behind && self.payer.is_unfenced();
+        let may_lack_refunds =
+            self.days.has_started_behind && self.payer.is_behind() && self.payer.doubts_disk();
         Doubts { may_lack_days: self.may_lack_days(), may_lack_refunds }
     }
 }
