@@ -26,6 +26,7 @@ fn state(outcome: Option<Outcome>, waiting: Option<Waiting>) -> String {
         waiting,
         is_overtaken: false,
         is_release_asked: false,
+        is_unsigned: false,
         obstacle: None,
     };
     serde_json::to_string(&State::of(&payment)).unwrap()

@@ -225,6 +225,7 @@ fn a_refund_can_be_tried_again_only_once_the_last_try_has_failed() {
             waiting: None,
             is_overtaken: false,
             is_release_asked: false,
+            is_unsigned: false,
             obstacle: None,
         };
         Refunds::among(vec![refund]).left_of(&paid).hundredths()

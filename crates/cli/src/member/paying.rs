@@ -2,7 +2,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use harrow_daemon::api::account::Account;
-use harrow_daemon::api::forms::{Balance, Feed, NewPayment, Payment, RefusedFor, State, Status, Taking};
+use harrow_daemon::api::forms::{
+    Balance, Feed, NewPayment, Payment, RefusedFor, Release, State, Status, Taking,
+};
 use harrow_daemon::api::witnesses::Witnesses;
 use harrow_daemon::statement::{Line, Statement};
 use harrow_daemon::{Client, ClientError, Visit, money};
@@ -264,8 +266,15 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
     let has_moved = payment.state.is_paid() || payment.waiting == Some(Waiting::Receipt);
     let remark = match payment.state {
         State::Refused => format!(", since {}", obstacle(payment)),
-        _ if payment.release_asked && has_moved => ". The request to cancel it came too late".into(),
-        State::Pending if payment.release_asked => ". Its release has been asked for".into(),
+        _ if payment.release_asked && has_moved => {
+            ". It could not be cancelled: enough witnesses had voted that it had to be finished".into()
+        }
+        State::Pending if payment.release_asked && payment.release == Some(Release::Sure) => {
+            ". It is being released, and will not be paid".into()
+        }
+        State::Pending if payment.release_asked => {
+            ". Its release has been asked for, and it may still be paid".into()
+        }
         _ => String::new(),
     };
     let state = state(payment.state, has_moved);

@@ -218,9 +218,11 @@ pub struct Payment {
     /// It was released unasked, since the member may have made it again on another handset.
     #[serde(default)]
     pub taken_over: bool,
-    /// Its release has been asked for. If it is paid, that came too late.
+    /// Its release has been asked for. If it is paid, that failed.
     #[serde(default)]
     pub release_asked: bool,
+    /// What would come of releasing it, while it is pending.
+    pub release: Option<Release>,
     /// Why it was refused, if the handset knew that then.
     pub refused_for: Option<RefusedFor>,
     /// What was left to spend when it was refused for want of funds.
@@ -233,6 +235,16 @@ pub enum RefusedFor {
     Funds,
     Frozen,
     Leaving,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Release {
+    Sure,
+    /// It is signed, or another disk may have signed it. Three votes would force it to be finished.
+    Unsure,
+    /// It is final.
+    Impossible,
 }
 
 impl Payment {
@@ -258,6 +270,11 @@ impl Payment {
             said_unpaid: payment.waiting == Some(Waiting::LapsedUnpaid),
             taken_over: payment.is_overtaken,
             release_asked: payment.is_release_asked,
+            release: (state == State::Pending).then_some(match payment.waiting {
+                Some(Waiting::Receipt) => Release::Impossible,
+                _ if payment.is_unsigned => Release::Sure,
+                _ => Release::Unsure,
+            }),
             refused_for,
             left_then,
         }

@@ -63,7 +63,8 @@ async fn a_payment_that_waits_for_its_terms_can_be_released() {
         ada.post::<Value>("/v1/payments/71/release", &()).await
     };
     let (made, released) = tokio::join!(ada.post::<Value>("/v1/payments", &payment), release);
-    assert_eq!(released.unwrap()["release_asked"], true);
+    let released = released.unwrap();
+    assert_eq!((&released["release_asked"], &released["release"]), (&json!(true), &json!("sure")));
     assert_eq!(made.unwrap()["id"], 71);
     assert_eq!(get(&ada, "/v1/payments/71").await["release_asked"], true);
 }

@@ -120,6 +120,8 @@ pub struct Payments {
     out_of_turn: Option<RequestId>,
     /// How many were keyed in before this start.
     loaded: usize,
+    /// Those that are new in this run, and that it has not signed. No disk can have an order that pays them.
+    pub(super) unsigned: BTreeSet<RequestId>,
 }
 
 impl Payments {
@@ -130,7 +132,8 @@ impl Payments {
         let (out_of_turn, loaded) = (OUT_OF_TURN.load::<BTreeMap<_, _>>(disk)?.remove(&member), all.len());
         let at = |is_so: fn(Stage) -> bool| all.iter().filter(move |(_, it)| is_so(it.stage)).map(|it| *it.0);
         let (line, aside) = (at(|it| it == Stage::InLine).collect(), at(Stage::is_aside).collect());
-        let mut payments = Self { all, overtaken, line, aside, out_of_turn, loaded };
+        let mut payments =
+            Self { all, overtaken, line, aside, out_of_turn, loaded, unsigned: BTreeSet::new() };
         payments.sort_line();
         Ok(payments)
     }
@@ -147,6 +150,7 @@ impl Payments {
         let (stage, keyed_on) = (Stage::InLine, cx.has_date.then_some(cx.date));
         let keyed = Keyed { place, purchase, keyed_at, mark, binding, wants_release: false, stage, keyed_on };
         PAYMENTS.put(cx.writes, &request, &keyed);
+        self.unsigned.extend((!keyed.may_be_repeat(request)).then_some(request));
         self.all.insert(request, keyed);
         self.line.push_back(request);
     }
@@ -170,6 +174,11 @@ impl Payments {
             self.line.push_back(request);
             self.sort_line();
         }
+    }
+
+    /// Whether a release cannot fail. Anyone can finish an order that has been signed.
+    pub fn is_unsigned(&self, request: RequestId) -> bool {
+        self.unsigned.contains(&request)
     }
 
     /// Notes the wish, and says whether it concerns the line.

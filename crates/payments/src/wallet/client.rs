@@ -98,6 +98,8 @@ pub struct Payment {
     pub is_overtaken: bool,
     /// The member has asked to release it, in time or not.
     pub is_release_asked: bool,
+    /// No order that pays it can exist, so a release cannot fail.
+    pub is_unsigned: bool,
     /// Of one that was refused, if this device knew the reason then.
     pub obstacle: Option<Obstacle>,
 }

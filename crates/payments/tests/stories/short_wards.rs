@@ -72,3 +72,39 @@ fn a_whole_ward_asks_nobody_whether_they_are_there() {
     }
     assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::Want { want: Want::Word, .. })));
 }
+
+fn is_release_sure(exchange: &mut Exchange, request: RequestId) -> bool {
+    exchange.payments(ANN).iter().any(|it| it.request == request && it.is_unsigned)
+}
+
+/// Nobody knows of the cut yet, so the first gets three votes. The second is keyed in behind a stuck one.
+#[test]
+fn a_release_is_called_sure_only_where_it_then_succeeds() {
+    let mut exchange = Exchange::in_use();
+    cut(&mut exchange, 3);
+    let requests = [600, 3].map(|wait_s| {
+        let request = exchange.pay(ANN, BEN, wait_s);
+        exchange.wait_s(wait_s);
+        request
+    });
+    assert_eq!(requests.map(|it| is_release_sure(&mut exchange, it)), [false, true]);
+    requests.iter().for_each(|&it| exchange.release(ANN, it));
+    exchange.heal();
+    exchange.settle();
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Completed), Some(Released)]);
+}
+
+#[test]
+fn an_old_image_is_not_sure_of_a_request_that_it_may_have_signed_since() {
+    let mut exchange = Exchange::in_use();
+    cut(&mut exchange, 0);
+    exchange.switch_on(handset(ANN));
+    let request = exchange.pay(ANN, BEN, 100);
+    assert!(is_release_sure(&mut exchange, request));
+    let image = exchange.copy_disk(ANN);
+    exchange.heal();
+    exchange.settle();
+    cut(&mut exchange, 0);
+    exchange.restart_from(handset(ANN), image);
+    assert!(!is_release_sure(&mut exchange, request));
+}

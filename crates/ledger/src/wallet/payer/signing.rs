@@ -77,7 +77,10 @@ impl Payer {
             named => named,
         };
         let order = self.append(cx, deed, id, paid_for);
-        cx.notices.extend(is_payment.then_some(Notice::Signed { request, seq: order.seq }));
+        if is_payment {
+            self.payments.unsigned.remove(&request);
+            cx.notices.push(Notice::Signed { request, seq: order.seq });
+        }
         Some(order)
     }
 

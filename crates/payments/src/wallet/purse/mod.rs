@@ -410,6 +410,7 @@ impl Purse {
                 waiting,
                 is_overtaken,
                 is_release_asked,
+                is_unsigned: self.payer.payments().is_unsigned(request),
                 obstacle,
             }
         };
