@@ -46,6 +46,8 @@ What each disk has stored is still joined, as a maximum for each life, or a text
 
 The age is rounded up by 64 to 192 s at each hop, so a prompt text over ten hops can seem half an hour old. So a time is given only from an hour on.
 
+A payment needs no new bit: its certificate has its batch's stamp. That is an aggregator's word, so it is shown as the certificate's date beside the time of arrival, and moves no line to another day.
+
 ## A second reading of four proofs
 By a model that wrote none of them.
 

@@ -41,6 +41,9 @@ pub struct Line {
     pub at_s: f64,
     /// Of a taking that reached this handset at `at_s`, and was made before it started.
     pub made_s: Option<f64>,
+    /// Of a taking that came an hour or more after the time on its certificate: that time.
+    #[serde(default)]
+    pub stamped_s: Option<f64>,
     pub with: String,
     /// Below zero for a payment out.
     pub amount: i128,

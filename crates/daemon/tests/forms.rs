@@ -84,6 +84,7 @@ fn line(at_s: f64, amount: i128) -> Line {
     Line {
         at_s,
         made_s: None,
+        stamped_s: None,
         with,
         amount,
         state: State::Completed,

@@ -30,7 +30,7 @@ use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{MemberId, Parcel};
 use serde::{Deserialize, Serialize};
 
-pub use pace::Load;
+pub use pace::{LATE_ARRIVAL, Load};
 pub use post::{Heading, Post};
 pub use store::IdempotencyKey;
 

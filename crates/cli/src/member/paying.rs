@@ -326,5 +326,9 @@ fn account(account: &Account) -> String {
 }
 
 fn line(line @ Line { with, note, .. }: &Line) -> String {
-    format!("{:>10}  {with}: {}  {note}", money::show(line.amount), state(line.state, line.moved))
+    let late = line
+        .stamped_s
+        .map(|it| format!(" (certificate dated {} before it came)", super::texting::hours(line.at_s - it)))
+        .unwrap_or_default();
+    format!("{:>10}  {with}: {}{late}  {note}", money::show(line.amount), state(line.state, line.moved))
 }

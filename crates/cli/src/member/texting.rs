@@ -153,8 +153,12 @@ fn outgoing(
 
 fn incoming(Incoming { text, stored_s, written_s, unordered, .. }: &Incoming) -> String {
     let doubt = if *unordered { " (may be out of order, or a repeat)" } else { "" };
-    let hours = written_s.map(|written_s| (stored_s - written_s) / 3600.0);
-    let late =
-        hours.map(|hours| format!(" (written about {hours:.1} hours before it came)")).unwrap_or_default();
+    let late = written_s
+        .map(|it| format!(" (written about {} before it came)", hours(stored_s - it)))
+        .unwrap_or_default();
     format!("{} to {}{late}{doubt}: {}", text.sender, text.recipient, text.body)
+}
+
+pub(super) fn hours(seconds: f64) -> String {
+    format!("{:.1} hours", seconds / 3600.0)
 }

@@ -18,7 +18,7 @@ use harrow_node::{Handset, Notice, Outcome, Payment, Request, Taking, Waiting};
 use serde::{Deserialize, Serialize};
 
 use super::backups::shelves;
-use super::forms::{State, made_s};
+use super::forms::{State, made_s, stamped_s};
 use super::till::{Listing, Period, load_till, times_made};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
@@ -164,6 +164,7 @@ fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<(MemberId, Source, 
             server: None,
             at_s: (turn.now - today.since(date)).as_secs_f64(),
             made_s: None,
+            stamped_s: None,
             with: charter.member(payee).name.to_owned(),
             amount: -i128::from(amount),
             // The other device may have had the receipt, and shown it as completed.
@@ -255,6 +256,7 @@ fn draw_up(
     let paid_in = till.paid.iter().filter(|paid| is_newest(&paid.taking)).map(|paid| Line {
         at_s: paid.taking.received_at.as_secs_f64(),
         made_s: made_s(turn.node, paid),
+        stamped_s: stamped_s(turn.node, paid),
         with: name(paid.taking.payer),
         amount: paid.taking.amount.into(),
         state: State::Completed,
@@ -285,6 +287,7 @@ fn draw_up(
     let line_of = |payment: Payment| Line {
         at_s: payment.keyed_at.as_secs_f64(),
         made_s: None,
+        stamped_s: None,
         with: name(payment.purchase.payee),
         amount: -i128::from(payment.purchase.amount),
         state: State::of(&payment),

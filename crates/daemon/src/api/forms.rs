@@ -7,10 +7,10 @@ use harrow_base::Time;
 use harrow_charter::{Charter, MemberId};
 use harrow_node::{InboxEntry, Obstacle, OutboxEntry, Outcome, PaidFor, Waiting};
 use serde::{Deserialize, Serialize};
-pub(crate) use till::made_s;
 pub use till::{
     Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleForms, SaleState, ServerTotal, Till, TillDay,
 };
+pub(crate) use till::{made_s, stamped_s};
 
 use crate::{Dated, Lag};
 

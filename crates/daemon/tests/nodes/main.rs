@@ -8,6 +8,7 @@ mod dates;
 mod doors;
 mod exchanges;
 mod forged_backups;
+mod late_arrivals;
 mod old_backups;
 mod openings;
 mod recovery;

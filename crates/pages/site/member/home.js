@@ -11,10 +11,10 @@ import { asSaved } from "./shelf.js";
 const LATEST_LINES = 6;
 const PAGE_LINES = 50;
 
-function line({ at_s, made_s, with: name, amount, state, moved, note, id, seq }) {
+function line({ at_s, made_s, stamped_s, with: name, amount, state, moved, note, id, seq }) {
   const href = id != null ? link("payment", { id }) : seq != null ? link("receipt", { payer: name, seq }) : null;
   const sum = h(`span.sum.${state}`, {}, amount > 0 ? "+" : "", money(amount));
-  return personRow(href, name, [time(made_s ?? at_s), note && [" · ", theirs(note)]], sum, moved && state === "pending" ? badge("waiting", "Pending, signed") : stateBadge(state));
+  return personRow(href, name, [time(made_s ?? at_s), made_s == null && stamped_s != null && ` · dated ${time(stamped_s)}`, note && [" · ", theirs(note)]], sum, moved && state === "pending" ? badge("waiting", "Pending, signed") : stateBadge(state));
 }
 
 const asOf = (checked_s, checking) => h("div.spread", {},

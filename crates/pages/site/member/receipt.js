@@ -24,7 +24,7 @@ const aboutSale = ({ for_sale, payments, over, was_cancelled, refundable }) => f
 ];
 
 export async function receipt(which) {
-  const { payer, seq, amount, signers, received_s, made_s, recovered, refund_of, note } = await get("/v1/receipt", which);
+  const { payer, seq, amount, signers, received_s, made_s, stamped_s, recovered, refund_of, note } = await get("/v1/receipt", which);
   const refunding = h("div.stack");
   const drawRefund = ({ refunds, refundable, may_be_refunded }) => [
     amount > refundable + sumOf(refunds) && refund_of == null && payer !== me.name &&
@@ -38,7 +38,8 @@ export async function receipt(which) {
     tab: "till",
     body: [
       verdict(...(recovered ? ["quiet", "An earlier payment"] : ["good", refund_of == null ? "Paid to you" : "Refunded to you"]), h("p.figure", {}, money(amount)),
-        h("p", {}, "by ", h("strong", {}, theirs(payer)), recovered ? ", from before this handset started. It is not in the day’s total." : ` · ${time(made_s ?? received_s)}`)),
+        h("p", {}, "by ", h("strong", {}, theirs(payer)), recovered ? ", from before this handset started. It is not in the day’s total." : ` · ${time(made_s ?? received_s)}`),
+        made_s == null && stamped_s != null && h("p", {}, `It reached you late. Its certificate is dated ${time(stamped_s)}.`)),
       note && h("p.note.wraps", {}, theirs(note)),
       aboutSale(await tillLine({ payer, seq })),
       h("p.soft", {}, `It is final. The witnesses at ${new Intl.ListFormat("en").format(signers)} signed it.`),

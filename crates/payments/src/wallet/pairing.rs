@@ -151,6 +151,8 @@ pub struct Paid {
     pub is_recovered: bool,
     /// The date on its certificate, if it is for no sale and was made before the handset started.
     pub made_on: Option<Time>,
+    /// The date on its certificate, which is its aggregator's word.
+    pub stamped_on: Time,
 }
 
 impl Paid {
@@ -456,6 +458,7 @@ impl Tie<'_> {
             payers_note: memo.map(|memo| memo.note.clone()).unwrap_or_default(),
             is_recovered: held.is_recovered && sale.is_none(),
             made_on: None,
+            stamped_on: held.stamp.time(),
         }
     }
 }

@@ -164,6 +164,13 @@ pub(crate) fn made_s(handset: &Handset, paid: &Paid) -> Option<f64> {
     paid.made_on.map(|date| (paid.taking.received_at - received_on.since(date)).as_secs_f64())
 }
 
+/// The time on a taking's certificate, if it came as long after that as a text that is called late.
+pub(crate) fn stamped_s(handset: &Handset, paid: &Paid) -> Option<f64> {
+    let late_by = handset.arrival(&paid.taking).1.since(paid.stamped_on);
+    let received_s = paid.taking.received_at.as_secs_f64();
+    (late_by >= harrow_node::LATE_ARRIVAL).then_some(received_s - late_by.as_secs_f64())
+}
+
 /// Makes the forms of one till's sales and payments.
 pub struct SaleForms<'a> {
     charter: &'a Charter,
@@ -372,6 +379,9 @@ pub struct Receipt {
     #[serde(default)]
     pub may_be_refunded: bool,
     pub made_s: Option<f64>,
+    /// The time on its certificate, if that is an hour or more before it came.
+    #[serde(default)]
+    pub stamped_s: Option<f64>,
     /// It is itself a refund, of the member's own payment at this number.
     pub refund_of: Option<u32>,
     /// The certificate does not cover it.
@@ -391,6 +401,7 @@ impl Receipt {
             recovered: paid.is_recovered,
             may_be_refunded: refunding.refundable > 0 && handset.may_have_refunded(&paid.taking),
             made_s: made_s(handset, &paid),
+            stamped_s: stamped_s(handset, &paid),
             refund_of: paid.refund_of,
             note: paid.note(),
             refunding,
