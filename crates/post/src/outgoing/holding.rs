@@ -7,7 +7,7 @@ use harrow_charter::{Tenancy, Tenure};
 use super::Outgoing;
 use crate::Effects;
 use crate::reached::Refusal;
-use crate::store::OUTBOX;
+use crate::store::{OUTBOX, Written};
 
 impl Outgoing {
     /// The tenure that its texts, probes and proofs leave under, unless none may leave.
@@ -71,9 +71,11 @@ impl Outgoing {
 
     /// Has a held text count as written now, with the rest of its life's run and all that follow. Returns whether there
     /// was one. The standing has then changed, so this life of the conversation must end.
+    /// A text of an earlier tenure counts as held, since confirming another may have just taken the account back.
     pub fn confirm(&mut self, now: Time, request: RequestId, effects: &mut Effects) -> bool {
         let waiting = &self.outbox[self.acked as usize..];
-        let Some(text) = waiting.iter().find(|it| it.request == request).filter(|_| self.is_held()) else {
+        let is_held = |it: &&Written| self.is_held() || it.tenure != self.tenancy.tenure();
+        let Some(text) = waiting.iter().find(|it| it.request == request).filter(is_held) else {
             return false;
         };
         let first = self.acked + waiting.iter().take_while(|it| it.life != text.life).count() as u64;

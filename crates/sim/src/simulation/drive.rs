@@ -160,24 +160,30 @@ impl<W: Watcher> Simulation<'_, W> {
             self.trouble(id, "a node keeps asking to be woken in the past".into());
         }
         self.set_alarm(id);
-        self.confirm_held_text(id);
+        self.confirm_held_texts(id);
         self.take_back(id);
         self.answer_held(id);
     }
 
     /// The member still means a text that is held, unless they wrote it on a handset that they have since lost.
-    fn confirm_held_text(&mut self, id: NodeId) {
+    fn confirm_held_texts(&mut self, id: NodeId) {
         let station = &mut self.stations[id.index()];
         let Some(Machine::Handset(handset)) = &station.machine else { return };
-        let held = handset.post().and_then(|post| post.held().find(|it| !station.old_texts.contains(it)));
-        let (Some(held), clock) = (held, station.clock(self.now)) else { return };
-        let Some(Machine::Handset(handset)) = station.running() else { return };
-        let request = Request::ConfirmText(held);
-        handset.handle_request(clock, request.clone()).expect("any text can be confirmed");
-        // No word of the member's frees the texts of a key that has been retired.
-        let is_still_held = handset.post().is_some_and(|post| post.held().any(|it| it == held));
-        station.old_texts.extend(is_still_held.then_some(held));
-        station.record(clock, |_| Entry::Request { request, waited: None });
+        let held = handset.post().into_iter().flat_map(|post| post.held());
+        let held = Vec::from_iter(held.filter(|it| !station.old_texts.contains(it)));
+        if held.is_empty() {
+            return;
+        }
+        let clock = station.clock(self.now);
+        for text in held {
+            let Some(Machine::Handset(handset)) = station.running() else { return };
+            let request = Request::ConfirmText(text);
+            handset.handle_request(clock, request.clone()).expect("any text can be confirmed");
+            // No word of the member's frees the texts of a key that has been retired.
+            let is_still_held = handset.post().is_some_and(|post| post.held().any(|it| it == text));
+            station.old_texts.extend(is_still_held.then_some(text));
+            station.record(clock, |_| Entry::Request { request, waited: None });
+        }
         self.drive(id);
     }
 
