@@ -1,4 +1,4 @@
-// A sound disk is never thrown away, a damaged one keeps what it can, and a backup only ever adds.
+// A sound disk is never thrown away, a damaged one keeps what it can, and nothing in a backup is lost.
 
 import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { call, choosePin, enterWords, expect, follow, harrow, heading, inspect, press, tab, test } from "./valley.js";
@@ -56,6 +56,7 @@ test("a backup brings back its texts and payments on a blank handset with the fo
   await ada("text", "Ada", "The safe's code is 4711");
   await ada("text", "Jo", "Welcome to the valley");
   await ada("pay", "Jo", "1");
+  await expect.poll(() => ada("inbox")).toContain("4711");
   await ada("backup", file("ada.harrow"));
 
   await lose(valley, "Ada");
@@ -97,7 +98,7 @@ test("a member recovers alone with their own texts, and a housemate adds theirs 
   await lose(valley, "Dan");
   await recover(valley, "Dan", "--alone", "--backup", file("farm.harrow"));
   expect(await dan("inbox")).toContain("For Dan");
-  expect(await dan("account")).toContain("were left out");
+  expect(await dan("account")).toContain("was left out");
   expect(await dan("pay", "Ines", "2", "--wait")).toContain("completed");
 
   await valley.cli("Ines", ["text", "Cleo", "While you were away"]);
