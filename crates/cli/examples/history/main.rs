@@ -156,6 +156,22 @@ async fn measure_commands(handset: &Handset, program: &Path, stall: &Stall) -> R
     Ok(())
 }
 
+/// The backup goes to an empty disk on which a sale has been rung up.
+async fn measure_shelf(program: &Path, stall: &Stall, backup: Vec<u8>) -> Result<()> {
+    fs::remove_file(stall.folder.database())?;
+    let handset = Handset::start(program, stall).await?;
+    handset.visit.post::<Value>("/v1/sales", &json!({ "id": 1_000_000, "amount": 320 })).await?;
+    let before_ms = handset.processor_ms()?;
+    let answer: Value = handset.visit.upload("/v1/backup", backup).await?;
+    let (ms, mb) = (handset.processor_ms()? - before_ms, handset.peak_mb()?);
+    println!("| shelving the backup, with a peak of {mb:.0} MB | {ms:.0} | |");
+    let shelved = ["till", "statement"].map(|list| format!("{list}?limit=20&shelf={}", answer["shelves"][0]));
+    for path in ["shelves", "till?limit=20"].into_iter().chain(shelved.iter().map(String::as_str)) {
+        handset.measure_get(&format!("GET /v1/{path}"), &format!("/v1/{path}")).await?;
+    }
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let (Args { program, size }, root) = (Args::parse(), tempfile::tempdir()?);
@@ -186,5 +202,7 @@ async fn main() -> Result<()> {
     let handset = Handset::start(&program, &stall).await?;
     println!("\n| call | the handset's processor time, ms | answer, kB |\n|---|--:|--:|");
     measure_pages(&handset, &stall, size).await?;
-    measure_commands(&handset, &program, &stall).await
+    measure_commands(&handset, &program, &stall).await?;
+    drop(handset);
+    measure_shelf(&program, &stall, backup).await
 }
