@@ -96,11 +96,10 @@ fn an_amendment_tells_the_rows_of_another_exchange_though_the_steward_is_the_sam
 
 /// Both foundings were by an earlier version, and the owner has the same number in each.
 #[tokio::test]
-#[should_panic(expected = "it was taken")]
-async fn a_backup_of_one_part_with_no_certificate_is_refused_in_another_exchange() {
+async fn a_backup_of_one_part_with_no_certificate_sends_nothing_in_another_exchange() {
     let valley = founded_again(false);
-    assert!(
-        restore_old_backup(folder(&valley, "payer"), "payer-with-one-text").await.1.is_err(),
-        "it was taken"
-    );
+    let (payer, answer) = restore_old_backup(folder(&valley, "payer"), "payer-with-one-text").await;
+    assert!(answer.unwrap()["loss"].as_str().unwrap().contains("can only be read"));
+    assert_eq!(get(&payer, "/v1/texts").await[0]["overtaken"], true, "its text waits to go");
+    assert_eq!(get(&payer, "/v1/payments").await, json!([]));
 }

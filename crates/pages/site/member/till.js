@@ -114,7 +114,7 @@ export function till({ date, day: dayId, shelf }) {
   const [dayName, servers, parts, uncounted] = [dayId ? "That day" : date ?? (shelf ? "Its last day" : "Today"), h("div"), h("div.stack"), h("small")];
   const refunds = h("ul.rows.paid", { "aria-label": "Refunds" });
   const [total, waitingHeading] = [h("p.spread"), h("h2")];
-  const waiting = h("ul.tickets", { "aria-label": "Not paid yet" });
+  const waiting = h("ul.tickets", { "aria-label": "Not paid yet", tabindex: shelf ? 0 : null });
   const unpaid = h("section.stack", {}, waitingHeading, waiting);
   const paid = h("ul.rows.paid", { "aria-label": "Paid" });
   const latest = h("ul.just-paid", { "aria-hidden": "true" });

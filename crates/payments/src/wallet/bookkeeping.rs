@@ -27,6 +27,13 @@ impl Wallet {
 
     pub fn end_day(&mut self, turn: &mut Turn, member: MemberId) {
         self.purse_of_mut(member).into_iter().for_each(|purse| purse.end_day(turn));
+        self.sign_owed_voids(turn);
+    }
+
+    fn sign_owed_voids(&mut self, turn: &mut Turn) {
+        if self.purses.iter().any(|purse| purse.payer.owes_order()) {
+            self.handle_timeout(turn);
+        }
     }
 
     /// Says when the valley's dates begin, from now on.
@@ -42,6 +49,7 @@ impl Wallet {
     /// The date by radio has become another day's.
     pub fn handle_new_day(&mut self, turn: &mut Turn) {
         self.purses.iter_mut().for_each(|purse| purse.tend_day(turn));
+        self.sign_owed_voids(turn);
     }
 
     /// A sale with this number has been saved, so a payment for it counts in the day whatever its stamp says.

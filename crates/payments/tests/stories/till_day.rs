@@ -9,6 +9,7 @@ mod shelves;
 use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::MemberId;
+use harrow_ledger::wallet::crossing::next_number;
 use harrow_payments::wallet::pairing::DayBook;
 use harrow_payments::wallet::{PaidFor, mark_as_restored};
 
@@ -181,20 +182,44 @@ fn a_replacement_till_counts_a_payment_that_is_stamped_twenty_minutes_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "yesterday's taking is counted again")]
 fn a_till_whose_rollback_goes_unnoticed_does_not_count_a_forgotten_day_today() {
-    let [if_noticed, if_not] = [noticed, std::convert::identity].map(|put_back: fn(Disk) -> Disk| {
-        let mut exchange = stall();
+    for (is_noticed, is_ended_by_hand) in [(true, false), (false, false), (false, true)] {
+        let mut exchange = books::stall();
+        backups::ring_up(&mut exchange, 1, 1);
+        exchange.settle();
         let image = exchange.copy_disk(BEN);
         take(&mut exchange, ANN, 100);
         assert_eq!(today(&mut exchange).0, 100);
+        if is_ended_by_hand {
+            books::end_day(&mut exchange);
+        }
         exchange.wait_s(DAY_S);
-        exchange.restart_from(handset(BEN), put_back(image));
+        // The node does this as the radio's date changes.
+        exchange.with_wallet(BEN, |wallet, turn| wallet.handle_new_day(turn));
+        exchange.wait_s(600);
+        exchange.restart_from(handset(BEN), if is_noticed { noticed(image) } else { image });
         exchange.wait_s(6 * 3600);
-        today(&mut exchange).0
-    });
-    assert_eq!(if_noticed, 0);
-    assert_eq!(if_not, 0, "yesterday's taking is counted again");
+        assert_eq!(today(&mut exchange).0, 0, "yesterday's taking is counted again");
+    }
+}
+
+#[test]
+fn only_a_stall_that_has_been_paid_signs_as_its_day_ends() {
+    for (has_sales, is_paid) in [(false, true), (true, false), (true, true)] {
+        let mut exchange = books::stall();
+        if has_sales {
+            backups::ring_up(&mut exchange, 1, 1);
+        }
+        if is_paid {
+            take(&mut exchange, ANN, 100);
+        }
+        exchange.settle();
+        let next = |exchange: &Exchange| next_number(BEN, &exchange.copy_disk(BEN)).unwrap();
+        let before = next(&exchange);
+        books::end_day(&mut exchange);
+        exchange.settle();
+        assert_eq!(next(&exchange) - before, u32::from(has_sales && is_paid));
+    }
 }
 
 #[test]

@@ -45,7 +45,7 @@ impl Shelved {
 impl Payer {
     /// Whether the device has passed every number at which the shelved disk's handset could have had it certified.
     pub fn has_passed(&self, shelved: &Shelved) -> bool {
-        !self.is_guest && !self.is_behind() && self.account.next >= shelved.from
+        self.is_holder() && !self.is_taking_over() && !self.doubts_disk() && self.account.next >= shelved.from
     }
 
     /// Keys it in as `request`. It is held if the member may have made it again by hand.

@@ -147,7 +147,7 @@ impl Purse {
 
     pub(in crate::wallet) fn end_day(&mut self, turn: &mut Turn) {
         let open = self.day_book(turn).open;
-        self.file_day(turn, open);
+        self.close_day(turn, open);
         self.days.recent.clear();
         self.begin_day(turn, self.day_from_now(calendar::name_by_hand(turn.date())));
     }
@@ -229,7 +229,7 @@ impl Purse {
             _ => day.follows(place),
         });
         if !lines.is_empty() {
-            self.file_day(turn, self.day_of(current, lines));
+            self.close_day(turn, self.day_of(current, lines));
         }
         self.begin_day(turn, day);
     }
@@ -263,6 +263,16 @@ impl Purse {
             lines,
             dropped: BTreeMap::new(),
         }
+    }
+
+    /// Takings leave no trace in the member's own account. So a stall signs a void, by which an image of its disk from before
+    /// now finds that it has lost a day. That is one order a day, too many for every member who is ever paid.
+    fn close_day(&mut self, turn: &mut Turn, day: Day) {
+        tracing::debug!(member = self.member.0, lines = day.lines.len(), "a till's day has ended");
+        if day.sums().count > 0 && !self.days.sales.is_empty() {
+            self.payer.owe_void(&mut turn.context());
+        }
+        self.file_day(turn, day);
     }
 
     fn file_day(&mut self, turn: &mut Turn, day: Day) {
