@@ -94,6 +94,7 @@ test("in a partition payments stay pending, and after the heal one is paid and o
   await press(ada, "Pay 4.50");
   await expect(ada.getByText("Your witnesses are not answering")).toBeVisible();
   await expect(heading(ada, "Pending, not paid yet")).toBeVisible();
+  await expect(ada.getByText("cancelling may fail")).toBeVisible();
   await inspect(ada, "pending");
   const first = ada.url();
 
@@ -101,8 +102,9 @@ test("in a partition payments stay pending, and after the heal one is paid and o
   await expect(ada.getByText("The same payment is already pending")).toBeVisible();
   await press(ada, "Pay 4.50");
   await expect(ada.getByText("in line behind an earlier payment")).toBeVisible();
-  await press(ada, "Try to cancel");
-  await expect(ada.getByText("You have asked to cancel")).toBeVisible();
+  await expect(ada.getByText("cancelling is sure to work")).toBeVisible();
+  await press(ada, "Cancel it");
+  await expect(ada.getByText("You have asked to cancel").or(heading(ada, "Released, not paid"))).toBeVisible();
   await expect(bruno.getByRole("region", { name: "Today" })).toContainText("0 payments");
 
   await valley.mischief({ do: "heal" });
@@ -176,6 +178,25 @@ test("the page will not pay nothing, or oneself", async ({ valley }) => {
   await press(again, "Continue");
   await expect(problem(again)).toContainText("That is you");
   expect((await valley.api("Ada", "/v1/payments")).body).toEqual([]);
+});
+
+test("a cancel that has failed says so on the payment's page, and on Home until it is read", async ({ valley, context }) => {
+  await valley.cli("Ada", ["pay", "Bruno", "4.50", "--wait"]);
+  // Whether a signed payment's cancel fails depends on which relays had voted, so the handset's answer is changed to say so.
+  await context.route(/\/v1\/payments(\/\d+)?$/, async (route) =>
+    route.fulfill({ body: (await (await route.fetch()).text()).replace('"release_asked":false', '"release_asked":true') }));
+  const ada = await valley.open("Ada");
+  const warning = ada.getByRole("link", { name: "4.50 to Bruno could not be cancelled, and is paid" });
+  await expect(warning).toBeInViewport();
+  await inspect(ada, "home-not-cancelled");
+  await warning.click();
+  await expect(ada.getByText("It could not be cancelled, and the money is theirs")).toBeVisible();
+  await inspect(ada, "payment-not-cancelled");
+  await tab(ada, "Home");
+  await press(ada, "I have read this");
+  await expect(warning).toBeHidden();
+  await ada.reload();
+  await expect(ada.getByRole("link", { name: "Bruno" })).toHaveCount(1);
 });
 
 test("a payment that is too old to trace is not shown as pending, and cannot be cancelled", async ({ valley }) => {

@@ -4,6 +4,7 @@ import { get, post } from "../shared/api.js";
 import { action, badge, field, h, show, showEach, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { link, wake } from "../shared/shell.js";
+import { attention } from "./attention.js";
 import { exportStatement, me, personRow, stateBadge, time } from "./me.js";
 import { newest, notice } from "./notices.js";
 import { asSaved } from "./shelf.js";
@@ -41,11 +42,8 @@ function standing({ balance, currency, checked, checked_s, checking, credit_limi
   ];
 }
 
-const heldPayment = ({ id, payee, amount }) =>
-  h("a.note.waiting", { href: link("payment", { id }) }, `${money(amount)} to `, theirs(payee), " is held. Say whether you still want to pay it.");
-
 export function home() {
-  const held = h("div.stack");
+  const warnings = attention();
   const notices = h("div.stack", { role: "status" });
   const toAll = h("a", { href: link("notices"), hidden: true }, "All notices");
   const top = h("div.stack");
@@ -58,11 +56,10 @@ export function home() {
   const heading = h("div.spread", {}, h("h2", {}, "Latest"), h("a", { href: link("statement") }, "Statement"));
   return {
     title: theirs(me.name),
-    body: h("div.columns", {}, h("div.stack", {}, restored, top, held, buttons), h("div.stack", {}, notices, toAll, heading, lines)),
+    body: h("div.columns", {}, h("div.stack", {}, restored, warnings.element, top, buttons), h("div.stack", {}, notices, toAll, heading, lines)),
     async refresh() {
       show(top, { ...me.account, now_s: null }, standing);
-      const payments = me.account.pending > 0 ? await get("/v1/payments") : [];
-      showEach(held, payments.filter((it) => it.payer === me.name && it.waiting === "confirmation"), heldPayment);
+      await warnings.refresh();
       const all = await get("/v1/notices");
       showEach(notices, newest(all), notice);
       toAll.hidden = all.length === 0;

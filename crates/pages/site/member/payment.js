@@ -2,7 +2,7 @@
 
 import { find, get, post } from "../shared/api.js";
 import { action, h, show, theirs } from "../shared/dom.js";
-import { duration, money } from "../shared/format.js";
+import { duration, money, shortNumber } from "../shared/format.js";
 import { link, wake } from "../shared/shell.js";
 import { me, time, verdict } from "./me.js";
 import { TOO_BUSY, rollCall } from "./witnesses.js";
@@ -11,8 +11,8 @@ const WHY = {
   in_line: "It is in line behind an earlier payment of yours.",
   market: "The market has more payments than the radios can carry. This one will go by itself, perhaps hours from now.",
   funds: "The handset is asking the witnesses how much you have.",
-  terms: "It will probably be refused: by what this handset knows, your limit, a freeze or a leaving stands in its way. The handset must first ask your witnesses whether that has changed, and at a busy market that can wait for hours. If you settle up some other way, cancel this, or it may yet be paid.",
-  witnesses: "It is waiting for five of your seven witnesses to sign.",
+  terms: "It will probably be refused: by what this handset knows, your limit, a freeze or someone’s leaving the exchange stands in its way. The handset must first ask your witnesses whether that has changed, and at a busy market that can wait for hours. If you settle up some other way, cancel this, or it may yet be paid.",
+  witnesses: "It is waiting for five of your seven witnesses to sign. They are the nearby relays that keep your account.",
   unlocking: "The handset is asking your witnesses what they have signed so far.",
   steward: "Someone who had your key has split your witnesses between two payments. Nothing can be paid or cancelled until the steward moves your account to a new key.",
   confirmation: "Your account has been used without this handset, or since its backup was made, so you may have paid this already. Look at your statement or ask the payee, and then choose. Nothing happens until you do.",
@@ -33,7 +33,15 @@ const HELD = ["waiting", "Held: do you still want to pay?"];
 const FROZEN = "The steward has frozen your key. No money has moved. Ask them to thaw it, or to move your account to a new one.";
 const WAS_FROZEN = "Your key was frozen then, and no longer is. No money has moved.";
 const LEAVING = "One of you was leaving the exchange, or had left. No money has moved.";
-const TOO_LATE = "The request to cancel came too late: the witnesses had signed the payment. Only the payee can give it back.";
+const NOT_CANCELLED = "It could not be cancelled, and the money is theirs: enough of your witnesses had voted that it had to be finished. Do not pay it again some other way. Only they can give it back.";
+const CANCELLING = {
+  sure: "You have asked to cancel, and it will not be paid.",
+  unsure: "You have asked to cancel. It stays pending until the witnesses answer, and may still be paid, so do not settle up some other way yet.",
+};
+const BEFORE_CANCELLING = {
+  sure: "Your handset has not signed it yet, so cancelling is sure to work.",
+  unsure: "Your handset has signed it, so cancelling may fail, even if your witnesses seem out of reach. Wait for “Released” before you settle up some other way.",
+};
 const SAID_UNPAID = "It came back with an old backup, and will not be paid now. The payee’s handset says that it was not paid then either, but nothing else can show that: look at your balance before you pay again.";
 const TAKEN_OVER = "Another handset of yours was used while this was pending, and you may have paid from that. So this handset stopped it, and no money has moved. Pay again if it is still owed.";
 
@@ -42,7 +50,7 @@ const OVERDUE_S = 120;
 const OVERDUE_TIMES = 3;
 
 const isOverdue = ({ keyed_s }) => me.account.now_s - keyed_s >= Math.max(OVERDUE_S, OVERDUE_TIMES * me.account.usual_wait_s);
-const isFinal = ({ waiting, state }) => waiting === "receipt" || ["completed", "unreceipted"].includes(state);
+export const isFinal = ({ release, state }) => release === "impossible" || ["completed", "unreceipted"].includes(state);
 
 function outlook(made) {
   const { now_s, usual_wait_s, radio_answering, hears_relay } = me.account;
@@ -51,7 +59,7 @@ function outlook(made) {
   if (!radio_answering) return "The radio is not answering. Check that it is plugged in. If it is, the handset’s log says what else to check.";
   if (!hears_relay) return "Your handset hears no relay. Take it outdoors, or nearer to one. It keeps trying, so do not pay again.";
   if (!isOverdue(made)) return `${duration(waited)} so far. ${usual}`;
-  const cause = isFinal(made) ? "Their handset is not answering: it may be off, or out of reach." : "Your witnesses are not answering: they may be busy, down or out of reach.";
+  const cause = isFinal(made) ? "Their handset has not confirmed it yet: it may be off, or out of reach." : "Your witnesses are not answering: they may be busy, down or out of reach.";
   return `${duration(waited)} so far. ${usual} ${cause} The handset keeps trying, so do not pay again.`;
 }
 
@@ -63,6 +71,7 @@ function obstacle({ refused_for, left_then }) {
 
 export function payment({ id }) {
   const [sign, clock, choices] = [h("div", { role: "status" }), h("p.soft.centred"), h("div.stack")];
+  const number = h("small.centred");
   const release = () => post(`/v1/payments/${id}/release`).then(wake);
   const confirm = () => post(`/v1/payments/${id}/confirm`).then(wake);
   const witnesses = h("div.stack", { role: "status" });
@@ -78,29 +87,31 @@ export function payment({ id }) {
     const why = state === "refused" ? obstacle(made) ?? usual : taken_over ? TAKEN_OVER : said_unpaid ? SAID_UNPAID : usual;
     return verdict(tone, heading, h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
   };
-  const drawChoices = ([mayRelease, isReleasing, isTooLate, isHeld]) => [
+  const drawChoices = ([chance, isAsked, isTooLate, isHeld, isRefund]) => [
     isHeld && action("It is still owed: pay it", confirm),
-    isReleasing && isTooLate && h("p.note", {}, TOO_LATE),
-    mayRelease && (isReleasing
-      ? h("p.note", {}, "You have asked to cancel. It stays pending until the witnesses answer, and may still be paid.")
-      : action(isHeld ? "Cancel it" : "Try to cancel", release, ".danger")),
+    isAsked && isTooLate && h("p.note.waiting", {}, NOT_CANCELLED),
+    chance in CANCELLING && (isAsked
+      ? h("p.note", {}, CANCELLING[chance])
+      : [action(chance === "sure" || isHeld ? "Cancel it" : "Try to cancel", release, ".danger"), h("small", {}, BEFORE_CANCELLING[chance])]),
+    isRefund && h("a.button.plain", { href: link("till") }, "Back to the till"),
     h("a.button.plain", { href: link("home") }, "Back to home"),
   ];
   return {
     title: "Payment",
     back: link("home"),
     tab: "home",
-    body: [sign, clock, witnesses, choices],
+    body: [sign, clock, witnesses, choices, number],
     async refresh() {
       const made = await find(`/v1/payments/${Number(id) || 0}`);
       if (!made) return show(sign, null, () => h("p.note", {}, "This handset has no record of that payment."));
       show(sign, made, drawSign);
+      show(number, made.sale ?? null, (sale) => sale != null && `Sale ${shortNumber(sale)}`);
       const isUnderWay = made.waiting && !["steward", "confirmation"].includes(made.waiting);
       clock.textContent = isUnderWay ? outlook(made) : `Made at ${time(made.keyed_s)}`;
       const { radio_answering, hears_relay } = me.account;
       const doubtsWitnesses = isUnderWay && !isFinal(made) && isOverdue(made) && radio_answering && hears_relay;
       show(witnesses, [doubtsWitnesses && await get("/v1/witnesses"), made.keyed_s], drawWitnesses);
-      show(choices, [made.waiting && !["receipt", "payee"].includes(made.waiting), made.release_asked, isFinal(made), made.waiting === "confirmation"], drawChoices);
+      show(choices, [made.release, made.release_asked, isFinal(made), made.waiting === "confirmation", made.refund_of != null], drawChoices);
     },
   };
 }
