@@ -59,6 +59,9 @@ By a model that wrote none of them.
 | A thief writes to a neighbour who missed the move (126) | Holds: that reader has seen just what it would have seen with no move. What tenure adds is that the thief's claim cannot outlast the move, since the reader checks the generation against the key that opened the proof |
 
 ## What failed
+- A text that was written during a takeover at first took whichever tenure followed. Of 3,000 random plays on the real ledger (`crates/sim/tests/old_disks.rs`), seven stored such a text behind a later one:
+  an image from before the takeover came back after a third handset had written. Such a text now has no tenure once its handset has restarted, and is held if its reader has heard another replacement.
+  Four more plays lost a text through a fault in the simulated member, who took a text for unsendable because the post had yet to hear of the take-back.
 - The highest tenure was at first kept only in the reader's record. Random plays with ruined pages then stored an old text behind a later one. Each stored text now has its tenure, and salvage rebuilds the record.
 - Sent texts were at first sorted by their block and their rank in it. Two backups with one block's name then interleaved. The list is now built once, when the backup is added.
 - Those plays used to allow a text behind a later one on a disk that had lost rows, if it was marked. They now allow it only where a replaced handset wrote the later one.

@@ -181,7 +181,8 @@ impl Conversation {
             Message::Challenge { nonce } => return Ok(Heard::Challenge(nonce)),
             Message::Proof { lineage, unacked, standing, .. } => {
                 // A thief can claim any takeover, but must not outrank the member's next key.
-                let highest = standing.earlier.iter().map(|&(_, it)| it).fold(standing.tenure, Ord::max);
+                let highest =
+                    standing.earlier.iter().filter_map(|&(_, it)| it).fold(standing.tenure, Ord::max);
                 if highest.generation > self.generation {
                     return Err(Unreadable::Useless);
                 }

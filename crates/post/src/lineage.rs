@@ -96,14 +96,15 @@ impl Lineage {
 pub struct Standing {
     /// That of the life which is speaking.
     pub tenure: Tenure,
-    /// The texts of other tenures come first. Each entry has the end of a run of them.
-    pub earlier: Vec<(u64, Tenure)>,
+    /// The texts of other tenures come first. Each entry has the end of a run of them. A run has no tenure if its life
+    /// ended while the handset was taking over.
+    pub earlier: Vec<(u64, Option<Tenure>)>,
     /// The texts from here on were written, or confirmed by their member, since the handset started.
     pub fresh_from: u64,
 }
 
 impl Standing {
-    pub fn tenure_at(&self, position: u64) -> Tenure {
-        self.earlier.iter().find(|(end, _)| position < *end).map_or(self.tenure, |(_, tenure)| *tenure)
+    pub fn tenure_at(&self, position: u64) -> Option<Tenure> {
+        self.earlier.iter().find(|(end, _)| position < *end).map_or(Some(self.tenure), |(_, tenure)| *tenure)
     }
 }

@@ -100,9 +100,8 @@ impl Outgoing {
     }
 
     /// The outbox has been read from the disk.
-    pub fn start(&mut self, now: Time, writes: &mut Writes) {
+    pub fn start(&mut self, now: Time) {
         (self.written_from, self.fresh_from) = (self.written(), self.written());
-        self.stamp(writes);
         self.fill_window(now);
     }
 
@@ -270,9 +269,9 @@ impl Outgoing {
         self.probe_soon(now);
         let lineage = Lineage::of(self.life, self.outbox.iter().map(Written::author), self.acked);
         let waiting = lineage.earlier.iter().filter(|run| run.end > self.acked);
-        let stamps = waiting.filter_map(|run| Some((run.end, self.outbox[run.end as usize - 1].tenure?)));
+        let stamps = waiting.map(|run| (run.end, self.outbox[run.end as usize - 1].tenure));
         let mut earlier = Vec::from_iter(stamps);
-        earlier.truncate(earlier.iter().rposition(|(_, it)| *it != tenure).map_or(0, |last| last + 1));
+        earlier.truncate(earlier.iter().rposition(|(_, it)| *it != Some(tenure)).map_or(0, |last| last + 1));
         let standing = Standing { tenure, earlier, fresh_from: self.fresh_from.max(self.acked) };
         Some(Message::Proof { nonce, lineage, unacked, standing })
     }

@@ -78,7 +78,7 @@ impl Post {
         post.load(disk)?;
         for (pair, conversation) in &mut post.conversations {
             conversation.outgoing.note_membership(post.charter.has_left(pair.peer));
-            conversation.outgoing.start(now, &mut post.effects.writes);
+            conversation.outgoing.start(now);
         }
         post.find_timeout();
         Ok(post)

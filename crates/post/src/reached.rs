@@ -14,7 +14,7 @@ pub enum Refusal {
     Overtaken,
     /// Texts of this later tenure have been stored, so the sender's handset has been replaced.
     Replaced(Tenure),
-    /// Two copies of one disk have written. Only their member knows which did so last.
+    /// Two disks have written, and no tenure orders them. Only their member knows which did so last.
     Forked,
 }
 
@@ -49,14 +49,16 @@ impl Reached {
         let mut runs = lineage.runs().skip_while(|run| run.end <= position);
         let (author, tenure) = (runs.next()?.life, standing.tenure_at(position));
         let has_forked = self.latest().is_some_and(|latest| !lineage.holds(latest));
+        // A handset that was taking over came after the member's first, but may have come before any other.
+        let is_level = tenure.map_or(self.highest.takeover > 0, |it| it == self.highest);
         if standing.tenure < self.highest {
             Some(Refusal::Replaced(self.highest))
-        } else if tenure < self.highest
+        } else if tenure.is_some_and(|it| it < self.highest)
             || self.end_of(author.overtaken()) > 0
             || runs.any(|later| self.end_of(later.life) > 0)
         {
             Some(Refusal::Overtaken)
-        } else if tenure == self.highest && has_forked && position < standing.fresh_from {
+        } else if is_level && has_forked && position < standing.fresh_from {
             Some(Refusal::Forked)
         } else {
             None

@@ -312,7 +312,8 @@ fn emit_standing(standing: &Standing, first: u64, out: &mut Writer) {
     out.number(standing.earlier.len() as u64, 0);
     for &(end, tenure) in &standing.earlier {
         out.number(end - first, 0);
-        emit_tenure(tenure, out);
+        out.flag(tenure.is_some());
+        tenure.inspect(|&it| emit_tenure(it, out));
     }
 }
 
@@ -322,7 +323,8 @@ fn parse_standing(input: &mut Reader, first: u64) -> Result<Standing, Malformed>
     if count > RUNS_EACH_WAY_MAX {
         return Err(Malformed);
     }
-    let earlier = (0..count).map(|_| Ok((position(input)?, parse_tenure(input)?)));
+    let earlier =
+        (0..count).map(|_| Ok((position(input)?, input.flag()?.then(|| parse_tenure(input)).transpose()?)));
     Ok(Standing { tenure, earlier: earlier.collect::<Result<_, _>>()?, fresh_from })
 }
 

@@ -254,6 +254,24 @@ fn a_text_waits_for_its_handsets_takeover() {
     }
 }
 
+/// The text is newer than any of her first handset's. But a later replacement may have come and gone meanwhile.
+#[test]
+fn a_text_from_before_a_takeover_and_a_restart_is_held_if_its_reader_has_heard_another_replacement() {
+    for (mut valley, is_second) in valleys().into_iter().chain(valleys()).zip([false, true, true, false]) {
+        valley.answers_for_members = false;
+        is_second.then(|| valley.go_blank(ANN));
+        send(&mut valley, "One");
+        valley.go_blank(ANN);
+        valley.set_tenancy(ANN, Tenancy::TakingOver);
+        valley.write(ANN, BOB, "Two");
+        valley.restart(ANN);
+        valley.run(HOUR);
+        assert_eq!(valley.post(ANN).outbox()[0].held, is_second);
+        valley.confirm(ANN, RequestId(1));
+        assert_eq!(shown(&mut valley), ["One", "Two"]);
+    }
+}
+
 #[test]
 fn a_text_that_is_written_on_an_old_image_arrives_once_it_is_confirmed_and_an_older_one_does_not() {
     for (mut valley, restarts) in valleys().into_iter().chain(valleys()).zip([false, true, true, false]) {

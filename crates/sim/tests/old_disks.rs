@@ -12,6 +12,8 @@ use rayon::prelude::*;
 
 const THREE: Recipe = Recipe { handsets: 3, members: 3, payments: 0, texts: 0, ..Recipe::HAMLET };
 const HOUR: f64 = 3600.0;
+/// Seeds that have stored a text out of order, or lost one.
+const ONCE_BROKEN: [u64; 11] = [264, 381, 610, 1315, 1409, 1603, 1801, 1802, 2660, 2836, 2948];
 
 struct Story {
     draft: Draft,
@@ -102,7 +104,8 @@ fn play(seed: u64) -> Vec<String> {
 
 #[test]
 fn texts_keep_their_promises_however_a_writers_disk_is_lost_and_put_back() {
-    let plays = (0..24).into_par_iter().map(|seed| (seed, play(seed)));
+    let seeds = Vec::from_iter((0..24).chain(ONCE_BROKEN));
+    let plays = seeds.into_par_iter().map(|seed| (seed, play(seed)));
     let broken: Vec<_> = plays.filter(|(_, breaches)| !breaches.is_empty()).collect();
     assert!(broken.is_empty(), "{broken:#?}");
 }

@@ -24,15 +24,12 @@ impl Outgoing {
         waiting.iter().filter(|it| !it.is_lost()).map(|it| it.request)
     }
 
+    /// A text that was written during a takeover belongs to the tenure that follows. One from before the start may not: the
+    /// handset may have lain in a drawer while another came and went.
     pub fn handle_tenancy(&mut self, tenancy: Tenancy, writes: &mut Writes) {
         self.tenancy = tenancy;
-        self.stamp(writes);
-    }
-
-    /// A text that was written during a takeover belongs to the tenure that follows.
-    pub(super) fn stamp(&mut self, writes: &mut Writes) {
-        let Some(tenure) = self.tenancy.tenure() else { return };
-        for (position, written) in (self.acked..).zip(&mut self.outbox[self.acked as usize..]) {
+        let (Some(tenure), first) = (tenancy.tenure(), self.fresh_from.max(self.acked)) else { return };
+        for (position, written) in (first..).zip(&mut self.outbox[first as usize..]) {
             if written.tenure.is_none() {
                 written.tenure = Some(tenure);
                 OUTBOX.put(writes, &(self.pair, position), written);

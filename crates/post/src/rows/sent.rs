@@ -96,8 +96,6 @@ pub(super) fn add(
     for (pair, mut added) in conversations(backup, member)? {
         for text in &mut added {
             text.written.block = Some(block.or_earlier(text.written.block));
-            // Its takeover may have ended on the disk that it was written on, and another may have followed.
-            text.written.tenure = text.written.tenure.or(Some(block.tenure));
             text.after = text.after.map(|it| numbers.at(Rank::of_backup(text.written.block, it)));
         }
         let own = all.entry(pair).or_default();
