@@ -177,10 +177,10 @@ impl Keeper {
     }
 
     fn is_restored(&self) -> bool {
-        self.script.steps[..self.played].iter().any(|(_, step)| matches!(step, Step::Restore))
+        self.script.steps[..self.played].iter().any(|(_, step)| matches!(step, Step::Restore | Step::Destroy))
     }
 
-    /// Only a disk that has been put back can hold a text or stand down. The texts come first, or they would be given up.
+    /// Only a disk that has been put back or replaced can hold a text or stand down. The texts come first, or they would be given up.
     async fn mend_restored(&self) -> Result<(), ClientError> {
         if !self.is_restored() {
             return Ok(());
