@@ -60,6 +60,8 @@ pub struct Line {
     pub id: Option<u64>,
     /// Of a payment in.
     pub seq: Option<u32>,
+    /// The member's own number for a payment out, or for the payment that a refund to them gives back.
+    pub own_seq: Option<u32>,
 }
 
 /// A till's total is its takings, less the refunds that it has given.

@@ -20,6 +20,8 @@ fn state(outcome: Option<Outcome>, waiting: Option<Waiting>) -> String {
     let payment = Payment {
         request: RequestId(1),
         purchase,
+        is_sum_known: true,
+        seq: None,
         keyed_at: Time::ZERO,
         keyed_on: None,
         outcome,
@@ -95,6 +97,7 @@ fn line(at_s: f64, amount: i128) -> Line {
         note,
         id: None,
         seq: None,
+        own_seq: None,
     }
 }
 

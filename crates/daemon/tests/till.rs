@@ -217,6 +217,8 @@ fn a_refund_can_be_tried_again_only_once_the_last_try_has_failed() {
     let left_after = |payer, seq, outcome| {
         let (note, paid_for) = (String::new(), PaidFor::Refund(seq));
         let refund = Payment {
+            is_sum_known: true,
+            seq: None,
             request: RequestId(1),
             purchase: Purchase { payer, payee: ADA, amount: paid.amount, note, paid_for },
             keyed_at: Time::ZERO,

@@ -278,7 +278,8 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         _ => String::new(),
     };
     let state = state(payment.state, has_moved);
-    format!("payment {id}: {} from {payer} to {payee}: {state}{why}{remark}", money::show(*amount))
+    let amount = amount.map_or("a refund".into(), money::show);
+    format!("payment {id}: {amount} from {payer} to {payee}: {state}{why}{remark}")
 }
 
 fn obstacle(payment: &Payment) -> String {

@@ -189,7 +189,7 @@ fn remarks(sale: &Sale) -> String {
     let come: u64 = sale.payments.iter().map(|payment| payment.amount).sum();
     let is_odd = !sale.payments.is_empty() && (sale.payments.len() > 1 || sale.price != Some(come));
     let (refunded, is_payment) = (sale.refunding.refunded, sale.seq.is_some());
-    let asked: u64 = sale.refunding.refunds.iter().map(|refund| refund.amount).sum();
+    let asked: u64 = sale.refunding.refunds.iter().filter_map(|refund| refund.amount).sum();
     let price = sale.price.map_or(String::new(), |price| format!(" of {}", money::show(price)));
     let remarks = [
         is_odd.then(|| format!(", {} has come for this sale{price}", money::show(come))),

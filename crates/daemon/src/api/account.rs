@@ -54,6 +54,8 @@ pub struct Account {
     pub departure: Option<String>,
     /// What pending payments would still take from the balance.
     pub pending: i128,
+    /// The part of that which the funds cover. The other payments will be refused, unless more comes in.
+    pub set_aside: i128,
     pub room: i128,
     pub near_limit: bool,
     pub usual_wait_s: Option<f64>,
@@ -101,15 +103,17 @@ async fn account(
         let charter = turn.node.charter();
         let (limit, frozen) = (charter.credit_limit(own), charter.is_frozen(own));
         let (payments, balance) = (payments_of(turn.node, own), turn.node.balance(own).unwrap_or_default());
-        let pending =
-            sum(payments.iter().filter(|payment| State::of(payment) == State::Pending && !is_spent(payment)));
+        let unspent = || payments.iter().filter(|it| State::of(it) == State::Pending && !is_spent(it));
+        let (pending, funds) = (sum(unspent()), balance + i128::from(limit));
+        let set_aside = unspent()
+            .map(|it| i128::from(it.purchase.amount))
+            .fold(0, |aside, amount| if aside + amount <= funds { aside + amount } else { aside });
         let departure = match charter.membership(own) {
             Membership::Staying => None,
             Membership::Leaving => Some("leaving".to_owned()),
             Membership::Left => Some("left".to_owned()),
         };
-        let room =
-            if frozen || departure.is_some() { 0 } else { (balance + i128::from(limit) - pending).max(0) };
+        let room = if frozen || departure.is_some() { 0 } else { (funds - set_aside).max(0) };
         Ok(Account {
             member: charter.member(own).name.to_owned(),
             currency: charter.stewardship.currency.clone(),
@@ -122,6 +126,7 @@ async fn account(
             checking: turn.node.is_checking_balance(own),
             credit_limit: limit.hundredths(),
             pending,
+            set_aside,
             room,
             near_limit: room * NEAR_LIMIT_PARTS <= i128::from(limit),
             usual_wait_s: usual_wait_s(&turn, &payments)?,
@@ -178,6 +183,7 @@ fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<(MemberId, Source, 
             note: "(from another handset)".into(),
             id: None,
             seq: None,
+            own_seq: Some(order.seq),
         };
         Some((payee, Source::Past(order.seq), line))
     };
@@ -276,6 +282,7 @@ fn draw_up(
         },
         id: None,
         seq: Some(paid.taking.seq),
+        own_seq: paid.refund_of,
     });
     let by_number = BTreeMap::from_iter(till.paid.iter().map(|it| ((it.taking.payer, it.taking.seq), it)));
     let name_sale = |source, line: Line| {
@@ -289,7 +296,7 @@ fn draw_up(
         made_s: None,
         stamped_s: None,
         with: name(payment.purchase.payee),
-        amount: -i128::from(payment.purchase.amount),
+        amount: if payment.is_sum_known { -i128::from(payment.purchase.amount) } else { 0 },
         state: State::of(&payment),
         moved: is_spent(&payment),
         kind: payment.purchase.paid_for.refund_of().map_or(Kind::Payment, |_| Kind::RefundGiven),
@@ -298,6 +305,7 @@ fn draw_up(
         note: payment.purchase.note,
         id: Some(payment.request.0),
         seq: None,
+        own_seq: payment.seq,
     };
     let paid_out = payments.into_iter().map(|it| name_sale(Source::Request(it.request), line_of(it)));
     let past = past.into_iter().map(|(_, source, line)| name_sale(source, line));

@@ -203,7 +203,10 @@ pub struct Payment {
     pub id: u64,
     pub payer: String,
     pub payee: String,
-    pub amount: u64,
+    /// `None` for a refund that a lost disk released or refused, since nothing has kept its sum.
+    pub amount: Option<u64>,
+    /// The payer's number for it, once it is paid. A refund names it so.
+    pub seq: Option<u32>,
     pub note: String,
     pub sale: Option<u64>,
     /// The payee's number for the payment that it gives back.
@@ -260,7 +263,8 @@ impl Payment {
             id: payment.request.0,
             payer: name(charter, payment.purchase.payer),
             payee: name(charter, payment.purchase.payee),
-            amount: payment.purchase.amount.hundredths(),
+            amount: payment.is_sum_known.then_some(payment.purchase.amount.hundredths()),
+            seq: payment.seq,
             sale: payment.purchase.sale().map(|sale| sale.0),
             refund_of: if let PaidFor::Refund(seq) = payment.purchase.paid_for { Some(seq) } else { None },
             note: payment.purchase.note,

@@ -9,9 +9,8 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::Amount;
-use harrow_ledger::papers::Order;
 use harrow_ledger::wallet::Novelty;
-use harrow_node::pairing::{GivenBack, Paid, Source};
+use harrow_node::pairing::Paid;
 use harrow_node::{Handset, PaidFor, Payment, Purchase, Refunds, Taking};
 use serde::Deserialize;
 
@@ -54,11 +53,6 @@ fn plan(
     }
     let refunds = Refunds::among(payments);
     let (made, left) = (refunds.of(taking), refunds.left_of(taking));
-    if let Some(rest) =
-        first_try.filter(|_| wanted.is_none()).and_then(|void| rest_before(&void, taking, left, handset))
-    {
-        return Ok(Plan::New(purchase(rest)));
-    }
     let is_repeated = |it: &&Payment| wanted.map_or(left == Amount::ZERO, |sum| sum == it.purchase.amount);
     if let Some(refund) = made.iter().rfind(is_repeated).filter(|_| id.is_none()) {
         return Ok(Plan::Repeat(refund.clone()));
@@ -89,18 +83,6 @@ fn plan(
         return Ok(Plan::New(purchase(sum)));
     };
     Err(Problem::invalid(refusal))
-}
-
-/// What a lost disk took the rest to be, for a refund that ended in this void. `left` leaves out that disk's earlier refunds,
-/// all of which it knew of unless it was behind.
-fn rest_before(void: &Order, taking: &Taking, left: Amount, handset: &Handset) -> Option<Amount> {
-    let is_earlier = |GivenBack { source, entry, .. }: &GivenBack| {
-        (entry.customer, entry.seq) == (taking.payer, taking.seq)
-            && matches!(*source, Source::Past(seq) if seq < void.seq)
-    };
-    let earlier = handset.given_back(taking.payee).into_iter().filter(is_earlier);
-    let rest = left.hundredths().checked_sub(earlier.map(|it| it.entry.amount.hundredths()).sum())?;
-    rest.try_into().ok().filter(|_| rest > 0 && !void.takes_over())
 }
 
 async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) -> Reply<forms::Refund> {
@@ -155,7 +137,10 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
             caller.handle.ask(ask).await??
         }
     };
-    Ok(Json(forms::Refund { payment: forms::Payment::new(&caller.charter(), payment), repeated }))
+    let mut payment = forms::Payment::new(&caller.charter(), payment);
+    // A client that names the sum gave its first try the same.
+    payment.amount = payment.amount.or(form.amount);
+    Ok(Json(forms::Refund { payment, repeated }))
 }
 
 #[derive(Deserialize)]

@@ -10,6 +10,7 @@ mod exchanges;
 mod forged_backups;
 mod late_arrivals;
 mod old_backups;
+mod old_requests;
 mod openings;
 mod recovery;
 mod relays;

@@ -1,4 +1,4 @@
-//! What a statement says of the payments that another disk made.
+//! What an account and its statement say of payments that are pending, or that another disk made.
 
 use harrow_base::Time;
 use harrow_base::disk::{Table, Writes};
@@ -6,7 +6,7 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Membership};
 use harrow_daemon::{Store, run_handset};
 use harrow_ledger::papers::{Deed, Order};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::support::{AMENDMENTS, folder, get, start, steward, unpack, with_steward};
 
@@ -37,4 +37,20 @@ async fn a_recovered_payment_that_was_receipted_is_completed() {
 async fn and_stays_so_once_its_payee_has_left() {
     let state = state_after(&[Membership::Leaving, Membership::Left]).await;
     assert_eq!(state, "completed", "it is no longer completed");
+}
+
+/// With no radio all three stay pending. The second is more than Ada has.
+#[tokio::test]
+async fn a_pending_payment_that_cannot_be_afforded_sets_nothing_aside() {
+    let valley = unpack("15");
+    let payer = start(folder(&valley, "payer"), run_handset).await;
+    let room = get(&payer, "/v1/account").await["room"].as_i64().unwrap();
+    for (id, amount) in [(71, 100), (72, room), (73, 50)] {
+        payer
+            .post::<Value>("/v1/payments", &json!({ "id": id, "payee": "Bruno", "amount": amount }))
+            .await
+            .unwrap();
+    }
+    let account = get(&payer, "/v1/account").await;
+    assert_eq!([&account["room"], &account["set_aside"], &account["pending"]], [room - 150, 150, room + 150]);
 }

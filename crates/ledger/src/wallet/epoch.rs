@@ -36,13 +36,8 @@ impl Epoch {
 }
 
 /// Which order without an id may stand for a request. It is saved with the request, so every copy of the disk agrees on it.
-/// The first two variants are written as the flag that earlier releases kept here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Binding {
-    /// An earlier release keyed it in, and may have signed it in its turn with no id.
-    LegacyTurn,
-    /// An earlier release keyed it in, and its order bears its id.
-    LegacyId,
     /// Its order bears its id.
     Id,
     /// The one at this number in this epoch. No other request is ever bound to that.
@@ -52,8 +47,9 @@ pub enum Binding {
 }
 
 impl Binding {
-    /// Whether the device knew, when the request was keyed in, that no order of the account was hidden from it.
-    pub fn was_at_head(self) -> bool {
-        matches!(self, Self::LegacyTurn | Self::Slot(..))
+    /// The number that it is bound to from before the account's first claim. Only then could a device sign with no epoch
+    /// of its own.
+    pub(super) fn slot_before_claims(self) -> Option<Seq> {
+        if let Self::Slot(Epoch::First, seq) = self { Some(seq) } else { None }
     }
 }

@@ -61,6 +61,8 @@ pub struct Keyed {
     pub stage: Stage,
     /// The date by radio when it was keyed in or, if the handset had none then, when it was certified.
     pub keyed_on: Option<Time>,
+    /// The account's number at which it was paid, by which a refund names it.
+    pub seq: Option<Seq>,
 }
 
 impl Keyed {
@@ -73,6 +75,12 @@ impl Keyed {
     pub(super) fn is_ended_by(&self, order: &Order, epoch: Epoch) -> bool {
         let is_bound = || order.payment().is_some() && self.binding == Binding::Slot(epoch, order.seq);
         self.purchase.fits(order) && order.mark.map_or_else(is_bound, |mark| mark.names(self.mark))
+    }
+
+    /// Whether this order of this epoch, which is not its own, has cost it its turn before claims. A release of that time
+    /// could then sign it at any later number, still with no id.
+    pub(super) fn is_put_off_by(&self, order: &Order, epoch: Epoch) -> bool {
+        epoch == Epoch::First && !order.is_extended() && self.binding.slot_before_claims() >= Some(order.seq)
     }
 
     /// Its order may lack its id only before this number.
@@ -92,6 +100,12 @@ impl Keyed {
 
     pub fn is_paid(&self) -> bool {
         matches!(self.stage, Stage::Certified | Stage::PayeeLeft | Stage::Done(Outcome::Completed))
+    }
+
+    /// A refund's mark leaves out its sum, and a void holds none. So one that another disk ended unpaid may have been for any.
+    pub fn is_sum_known(&self) -> bool {
+        let is_void = matches!(self.stage, Stage::Done(Outcome::Refused | Outcome::Released));
+        !(is_void && self.binding == Binding::FirstTry && self.purchase.paid_for.refund_of().is_some())
     }
 
     fn is_lapsed_by(&self, order: &Order) -> bool {
@@ -148,7 +162,17 @@ impl Payments {
     ) {
         let (place, keyed_at) = (self.count(), cx.now);
         let (stage, keyed_on) = (Stage::InLine, cx.has_date.then_some(cx.date));
-        let keyed = Keyed { place, purchase, keyed_at, mark, binding, wants_release: false, stage, keyed_on };
+        let keyed = Keyed {
+            place,
+            purchase,
+            keyed_at,
+            mark,
+            binding,
+            wants_release: false,
+            stage,
+            keyed_on,
+            seq: None,
+        };
         PAYMENTS.put(cx.writes, &request, &keyed);
         self.unsigned.extend((!keyed.may_be_repeat(request)).then_some(request));
         self.all.insert(request, keyed);
@@ -226,6 +250,7 @@ impl Payments {
     pub(super) fn end_by(&mut self, cx: &mut Context, request: RequestId, order: &Order) {
         let Some(keyed) = self.all.get_mut(&request) else { return };
         keyed.purchase.amount = order.payment().map_or(keyed.purchase.amount, |(_, amount)| amount);
+        keyed.seq = order.payment().map(|_| order.seq);
         let stage = keyed.stage_after(order);
         self.move_to(cx, request, stage);
     }
@@ -273,10 +298,6 @@ impl Payments {
 
     pub fn first_in_line(&self) -> Option<(RequestId, &Keyed)> {
         self.line().next()
-    }
-
-    pub(super) fn oldest_open(&self) -> Option<(RequestId, &Keyed)> {
-        self.open().min_by_key(|(_, keyed)| keyed.place)
     }
 
     pub fn count(&self) -> usize {

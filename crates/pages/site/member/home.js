@@ -14,7 +14,7 @@ const PAGE_LINES = 50;
 
 function line({ at_s, made_s, stamped_s, with: name, amount, state, moved, note, id, seq }) {
   const href = id != null ? link("payment", { id }) : seq != null ? link("receipt", { payer: name, seq }) : null;
-  const sum = h(`span.sum.${state}`, {}, amount > 0 ? "+" : "", money(amount));
+  const sum = h(`span.sum.${state}`, {}, amount > 0 ? "+" : "", (amount !== 0 || moved) && money(amount));
   return personRow(href, name, [time(made_s ?? at_s), made_s == null && stamped_s != null && ` · dated ${time(stamped_s)}`, note && [" · ", theirs(note)]], sum, moved && state === "pending" ? badge("waiting", "Pending, signed") : stateBadge(state));
 }
 
@@ -22,14 +22,14 @@ const asOf = (checked_s, checking) => h("div.spread", {},
   h("small", {}, `The witnesses confirmed it as of ${time(checked_s)}. Later payments count once this handset hears of them.`),
   checking ? h("small", {}, "A check will follow when the air is quiet.") : action("Check now", () => post("/v1/account/check").then(wake), ".plain.small"));
 
-function standing({ balance, currency, checked, checked_s, checking, credit_limit, frozen, departure, pending, room, near_limit, radio_answering, troubles, loss }) {
+function standing({ balance, currency, checked, checked_s, checking, credit_limit, frozen, departure, set_aside, room, near_limit, radio_answering, troubles, loss }) {
   const warning = room ? `You are near your limit. Only ${money(room)} is left to spend.` : "You have reached your limit.";
   return [
     h("section.card", { "aria-label": "Balance" },
       h("span.soft", {}, checked ? "Balance" : "Balance, not yet checked"),
       h("p.figure", {}, money(balance), " ", h("small", {}, theirs(currency))),
       h("p.spread", {}, h("span", {}, "Left to spend"), h("span.sum", {}, money(room))),
-      h("small", {}, credit_limit ? `Your balance may go down to ${money(-credit_limit)}.` : "Your balance may not go below zero.", pending > 0 && ` ${money(pending)} is set aside for pending payments.`),
+      h("small", {}, credit_limit ? `Your balance may go down to ${money(-credit_limit)}.` : "Your balance may not go below zero.", set_aside > 0 && ` ${money(set_aside)} is set aside for pending payments.`),
       checked && asOf(checked_s, checking)),
     !radio_answering && h("p.note.bad", {}, "The radio is not answering, so nothing can be sent or received. Check that it is plugged in. If it is, the handset’s log says what else to check."),
     loss && h("div.stack", {}, h("p.note.bad", {}, loss),

@@ -85,7 +85,7 @@ export function payment({ id }) {
     const { payee, amount, note, state, waiting, said_unpaid, taken_over } = made;
     const [tone, heading, usual = WHY[waiting]] = { receipt: SIGNED, confirmation: HELD }[waiting] ?? VERDICTS[state];
     const why = state === "refused" ? obstacle(made) ?? usual : taken_over ? TAKEN_OVER : said_unpaid ? SAID_UNPAID : usual;
-    return verdict(tone, heading, h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
+    return verdict(tone, heading, amount != null && h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
   };
   const drawChoices = ([chance, isAsked, isTooLate, isHeld, isRefund]) => [
     isHeld && action("It is still owed: pay it", confirm),

@@ -87,6 +87,10 @@ pub enum Terms {
 pub struct Payment {
     pub request: RequestId,
     pub purchase: Purchase,
+    /// If not, the purchase has only the sum that this try asked for.
+    pub is_sum_known: bool,
+    /// The payer's number for it, once it is paid. Releases before 0.6.0 kept none.
+    pub seq: Option<u32>,
     pub keyed_at: Time,
     /// The same by radio. `None` while the handset has had no date for it, or if an earlier version kept none.
     pub keyed_on: Option<Time>,

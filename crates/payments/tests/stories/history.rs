@@ -2,7 +2,7 @@
 
 use harrow_base::RequestId;
 use harrow_base::disk::{Disk, Table, Writes};
-use harrow_ledger::wallet::{Binding, Keyed};
+use harrow_ledger::wallet::{Binding, Epoch, Keyed};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 use harrow_payments::wallet::{PaidFor, PayError, Waiting};
@@ -27,10 +27,11 @@ pub fn forget(exchange: &mut Exchange, seats: &[usize], is_legacy: bool) {
     exchange.wait_s(3600);
 }
 
+/// As the upgrade leaves the requests of a release from before claims, on a disk that has seen no number settled.
 pub fn as_keyed_in_before_claims(disk: &mut Disk) {
     let (payments, mut writes) = (Table::<RequestId, Keyed>::new(0x20), Writes::default());
     for (request, keyed) in payments.load::<Vec<_>>(disk).unwrap() {
-        let binding = if keyed.binding.was_at_head() { Binding::LegacyTurn } else { Binding::LegacyId };
+        let binding = Binding::Slot(Epoch::First, keyed.place as u32);
         payments.put(&mut writes, &request, &Keyed { binding, ..keyed });
     }
     writes.apply_to(disk);
@@ -131,6 +132,24 @@ fn a_request_of_an_earlier_release_is_known_by_its_turn_unless_that_release_clos
         assert_eq!((exchange.outcome(request), exchange.payments(ANN)[0].waiting), ending);
         assert_eq!(exchange.balance(CAT), 500);
     }
+}
+
+/// The old release signed it with no id one number later, as after a rival's order. Confirming it would pay it again.
+#[test]
+fn one_that_another_order_put_off_its_number_lapses_and_is_not_paid_again() {
+    let mut lost = Exchange::new();
+    lost.pay(ANN, CAT, 500);
+    let mut backup = lost.copy_disk(ANN);
+    as_keyed_in_before_claims(&mut backup);
+
+    let mut exchange = Exchange::new();
+    exchange.is_held_wanted = Some(true);
+    exchange.pay(ANN, BEN, 30);
+    exchange.pay(ANN, CAT, 500);
+    exchange.settle();
+    exchange.notices.clear();
+    exchange.settle_from(ANN, backup);
+    assert_eq!((exchange.payments(ANN)[0].waiting, exchange.balance(CAT)), (Some(Waiting::Lapsed), 500));
 }
 
 /// Both handsets bind a payment of the same sum to the same number, each in an epoch of its own.

@@ -70,14 +70,19 @@ impl Payer {
     /// loses its number, and the history then gives it the wrong epoch. So in an account that can have been bypassed, an
     /// order with no id may stand for any request with its number, payee and sum.
     pub(super) fn may_stand_for(&self, order: &Order, keyed: &Keyed, charter: &Charter) -> bool {
-        let may_be_there = match keyed.binding {
-            Binding::Slot(_, seq) => seq == order.seq,
-            binding => binding == Binding::LegacyTurn,
-        };
-        may_be_there
+        matches!(keyed.binding, Binding::Slot(_, seq) if seq == order.seq)
             && order.mark.is_none()
             && order.payment() == Some(keyed.purchase.payment())
             && Bypass::allowance(self.member, charter) > 0
+    }
+
+    /// For a certified order that this device does not know.
+    pub(super) fn lapse_put_off(&mut self, cx: &mut Context, order: &Order) {
+        let put_off =
+            self.payments.open().filter(|(_, keyed)| keyed.is_put_off_by(order, self.account.epoch));
+        for request in Vec::from_iter(put_off.map(|(request, _)| request)) {
+            self.payments.move_to(cx, request, Stage::Lapsing);
+        }
     }
 
     pub(super) fn lapse_look_alikes(&mut self, cx: &mut Context, order: &Order) {

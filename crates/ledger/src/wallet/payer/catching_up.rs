@@ -15,7 +15,7 @@ use super::{Account, DeviceState, Payer, Settled};
 use crate::papers::{Certificate, HistoryAnswer, HistoryQuery, Nonce, Verified};
 use crate::rules::Seq;
 use crate::wallet::history::{Agreed, Gap};
-use crate::wallet::{Binding, Context, Epoch, HistoryReader, Keyed, Passed, Stage};
+use crate::wallet::{Context, Epoch, HistoryReader, Keyed, Passed, Stage};
 
 pub(super) const FOUND: Table<(MemberId, Seq), Option<RequestId>> = Table::new(0x49);
 
@@ -38,17 +38,13 @@ pub struct CaughtUp {
 impl Payer {
     /// The query that would take the device to the head of the account.
     pub fn catch_up(&mut self) -> &mut HistoryReader {
-        let may_lack_id = |(_, keyed): (_, &Keyed)| match keyed.binding {
-            Binding::LegacyTurn if self.account.epoch == Epoch::First => Seq::MAX,
-            _ => keyed.bound_until(),
-        };
         let sought = self.payments.unended().map(|(_, it)| it.mark);
         let mut query = HistoryQuery::new(self.member, self.account.next);
         match Vec::from_iter(sought.map(Nonce)) {
             ids if ids.len() > IDS_MAX => query.all_until = Seq::MAX,
             ids => {
                 query.ids = ids;
-                query.all_until = self.payments.unended().map(may_lack_id).max().unwrap_or(0);
+                query.all_until = self.payments.unended().map(|(_, it)| it.bound_until()).max().unwrap_or(0);
                 // What would hold a request must not be skipped.
                 let unheld = || self.payments.open().filter(|(_, it)| it.stage != Stage::Held);
                 query.payees = Vec::from_iter(BTreeSet::from_iter(unheld().map(|(_, it)| it.purchase.payee)));
@@ -102,9 +98,8 @@ impl Payer {
         let open = Vec::from_iter(self.payments.open().map(|(request, keyed)| (request, keyed.clone())));
         for (place, (request, keyed)) in open.into_iter().enumerate() {
             if self.may_have_ended_in(gap, place, &keyed, cx) {
-                // A request that is known only by its turn cannot be told once that has passed.
-                let may_be_found = gap == Gap::OutOfReach && keyed.binding != Binding::LegacyTurn;
-                let stage = if may_be_found { self.traced_until(&keyed, until) } else { Stage::Lapsing };
+                let stage =
+                    if gap == Gap::OutOfReach { self.traced_until(&keyed, until) } else { Stage::Lapsing };
                 self.payments.move_to(cx, request, stage);
             }
         }
@@ -138,7 +133,7 @@ impl Payer {
         let is_unsigned = self.payments.is_fresh(keyed) && place >= self.chain().count();
         match gap {
             Gap::None => false,
-            Gap::Legacy => matches!(keyed.binding, Binding::LegacyTurn | Binding::LegacyId),
+            Gap::Legacy => keyed.binding.slot_before_claims().is_some(),
             Gap::OutOfReach | Gap::Lost => !is_unsigned || cx.now.since(keyed.keyed_at) > YOUNG,
         }
     }

@@ -5,7 +5,7 @@ use harrow_base::{RequestId, Time};
 use super::holding::Elsewhere;
 use super::{Account, DeviceState, Payer};
 use crate::papers::{Certificate, Deed, Order, Reason, Verified};
-use crate::wallet::{Binding, Context, Epoch, Keyed, Passed};
+use crate::wallet::{Context, Epoch, Keyed, Passed};
 
 /// How a number was settled.
 #[derive(Clone, Copy)]
@@ -60,6 +60,7 @@ impl Payer {
         self.leases.note_settled(cx.writes, &order);
         if is_foreign {
             self.lapse_look_alikes(cx, &order);
+            self.lapse_put_off(cx, &order);
             self.past.note(cx, order, date, has_payee_left);
         }
         // A handset that was given the same request signs it alike, unless an epoch tells the two apart.
@@ -123,12 +124,7 @@ impl Payer {
     /// The request that a certified order stands for, if it is one that this device knows.
     pub(super) fn request_for(&self, order: &Order) -> Option<(RequestId, &Keyed)> {
         let epoch = self.account.epoch.after(order);
-        let named = self.payments.unended().find(|(_, it)| it.is_ended_by(order, epoch));
-        // An earlier release left the id out only if it had signed the order before, and then took requests in turn.
-        let is_in_turn = order.mark.is_none() && epoch == Epoch::First && !self.account.last_was_foreign;
-        let in_turn =
-            || self.payments.oldest_open().filter(|(_, it)| is_in_turn && it.binding == Binding::LegacyTurn);
-        named.or_else(|| in_turn().filter(|(_, it)| order.payment().is_some() && it.purchase.fits(order)))
+        self.payments.unended().find(|(_, it)| it.is_ended_by(order, epoch))
     }
 
     /// Owes a payment's certificate to its payee.

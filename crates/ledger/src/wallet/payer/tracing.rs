@@ -194,14 +194,15 @@ impl Payer {
                 return Reading::Found(*order, date);
             } else if self.past.is_foreign(order.seq) {
                 trace.is_doubtful |= self.may_be_duplicate(request, keyed, order);
-                is_unknowable |= self.may_stand_for(order, keyed, cx.charter);
+                is_unknowable |=
+                    self.may_stand_for(order, keyed, cx.charter) || keyed.is_put_off_by(order, trace.epoch);
             }
         }
         match gap {
             Gap::OutOfReach if trace.was_pending => return Reading::Next(keyed.stage),
             Gap::OutOfReach => trace.is_doubtful = true,
             Gap::Lost => is_unknowable |= trace.was_pending,
-            Gap::Legacy => is_unknowable |= keyed.binding == Binding::LegacyId,
+            Gap::Legacy => is_unknowable |= keyed.binding.slot_before_claims().is_some(),
             Gap::None => {}
         }
         trace.is_doubtful |= is_unknowable;

@@ -404,6 +404,8 @@ impl Purse {
             Payment {
                 request,
                 purchase,
+                is_sum_known: keyed.is_sum_known(),
+                seq: keyed.seq,
                 keyed_at,
                 keyed_on,
                 outcome,

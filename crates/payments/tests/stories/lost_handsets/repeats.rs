@@ -270,11 +270,13 @@ fn a_refund_of_the_rest_ends_as_its_first_try_did_though_an_old_disk_makes_it_an
 }
 
 #[test]
-#[should_panic(expected = "it shows another sum than its first try")]
-fn a_released_refund_of_the_rest_keeps_its_sum_when_it_is_repeated() {
-    let repeat = repeat_a_refund_of_the_rest(true, 3600).payments(ANN).pop().unwrap();
-    assert_eq!((repeat.request, repeat.outcome), (ID, Some(Released)));
-    assert_eq!(repeat.purchase, refund(700), "it shows another sum than its first try");
+fn a_released_refund_of_the_rest_shows_no_sum_when_it_is_repeated() {
+    for wait_s in [0, 3600] {
+        let repeat = repeat_a_refund_of_the_rest(true, wait_s).payments(ANN).pop().unwrap();
+        assert_eq!((repeat.request, repeat.outcome), (ID, Some(Released)));
+        assert!(!repeat.is_sum_known, "it shows another sum than its first try");
+        assert!(repeat_a_refund_of_the_rest(false, wait_s).payments(ANN).pop().unwrap().is_sum_known);
+    }
 }
 
 #[test]
