@@ -3,6 +3,7 @@
 mod leavers;
 mod merges;
 mod orders;
+mod periods;
 mod requests;
 mod text_tenures;
 mod titles;
@@ -18,4 +19,5 @@ pub const REWRITES: &[Rewrite] = &[
     merges::end_merges,
     verdicts::save,
     titles::give_titles,
+    periods::open_books,
 ];

@@ -7,11 +7,12 @@ use harrow_base::Time;
 use harrow_charter::{Charter, MemberId};
 use harrow_daemon::Clock;
 use harrow_daemon::journal::{Dates, DatesError};
-use harrow_steward::desk::{Audit, Books, Entry, Period, reckon};
+use harrow_steward::desk::{AUDITS, Audit, Books, Entry, PERIODS, Period, reckon};
 use jiff::civil::{Date, date};
 use jiff::tz::TimeZone;
 
-use crate::support::{folder, unpack};
+use crate::exchanges::Exchange;
+use crate::support::{folder, rows_of, unpack};
 
 const DAY: u64 = 86_400;
 const ADA: MemberId = MemberId(0);
@@ -143,4 +144,15 @@ fn the_journal_is_dated_in_the_time_zone_that_it_names() {
         date.unwrap().parse::<Date>().unwrap()
     });
     assert_eq!(behind.tomorrow().unwrap(), ahead);
+}
+
+#[tokio::test]
+async fn the_audits_that_each_release_kept_begin_the_books() {
+    for exchange in ["14-market", "15-market"].map(Exchange::unpack) {
+        let desk = crate::support::start(exchange.folder("sam"), harrow_daemon::run_handset).await;
+        let rows = rows_of(&desk.0);
+        let (_, first) = AUDITS.sorted(&rows).unwrap().next().unwrap().unwrap();
+        assert!(!first.payments.is_empty());
+        assert_eq!(PERIODS.sorted(&rows).unwrap().next().unwrap().unwrap().1, Period::of(&first, None));
+    }
 }
