@@ -171,6 +171,7 @@ impl Author<'_> {
             let (payee, keyed_at) = (self.pick(CUSTOMERS), time_of(place, count));
             let (payee, amount, paid_for) = (self.others[payee], Amount::try_from(300)?, PaidFor::Anything);
             let keyed = Keyed {
+                seq: None,
                 place: place as usize,
                 purchase: Purchase { payer: self.own, payee, amount, note: "Milk".into(), paid_for },
                 keyed_at,
