@@ -55,7 +55,7 @@ test("a freeze that cannot leave the desk is not called in force, and the desk s
   const desk = await openDesk(valley, context);
   await expect(desk.getByRole("link", { name: "Ada" })).toContainText("Not yet in force");
   await follow(desk, "Ada");
-  await expect(desk.getByRole("main")).toContainText("The account may still pay. It cannot leave the desk until four relays");
+  await expect(desk.getByRole("main")).toContainText("The account may still pay. It cannot leave the desk until five relays");
   await expect(desk.getByRole("main")).toContainText("radio is not answering");
 });
 
@@ -204,7 +204,7 @@ test("a dead relay is replaced, and its successor's vote completes a payment", a
   expect((await valley.api("Bruno", "/v1/takings")).body.at(-1).signers).toContain("mill");
 });
 
-test("no file or code carries an amendment off before its number is reserved, unless the steward proceeds", async ({ valley }) => {
+test("no file or code carries an amendment off before it is decided, unless the steward forces it", async ({ valley }) => {
   const { nodes } = (await call(valley.link, "/v1/valley")).body;
   const relays = nodes.filter((node) => readFileSync(join(node.folder, "settings.toml"), "utf8").includes("[relay]"));
   for (const { name } of relays.slice(3)) await valley.mischief({ do: "kill", node: name });
@@ -217,12 +217,12 @@ test("no file or code carries an amendment off before its number is reserved, un
   const entry = valley.api("Sam", "/v1/household/words", { words: lodger.words, new_pin: "4711" });
   const [payment, ...others] = await Promise.all([pay(), valley.api("Sam", "/v1/charter"), welcome(), entry]);
   for (const { status, body } of others) {
-    expect([status, body.error]).toEqual([409, expect.stringContaining("until four relays of a ward have noted it")]);
+    expect([status, body.error]).toEqual([409, expect.stringContaining("until five relays of the steward's ward have noted it")]);
   }
   expect([payment.status, payment.body.error]).toEqual([422, expect.stringContaining("admission has yet to leave")]);
 
   const saving = valley.cli("Sam", ["steward", "charter", test.info().outputPath("charter.bin")]);
-  await valley.cli("Sam", ["steward", "proceed"]);
+  await valley.cli("Sam", ["steward", "proceed", "--force"]);
   expect(await saving).toContain("saved");
   expect((await welcome()).body.codes).toHaveLength(1);
   expect((await pay()).status).toBe(200);

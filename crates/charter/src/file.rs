@@ -10,7 +10,7 @@ use crate::stewardship::Turnover;
 use crate::{Charter, Listed, MemberId, OpeningBalance};
 
 /// Raise it with any change to the charter's fields, or to the kinds of amendment.
-pub const FORMAT: u16 = 4;
+pub const FORMAT: u16 = 5;
 const MAGIC: &[u8] = b"harrow charter\0";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -51,7 +51,8 @@ fn defaults_added_by(format: u16) -> Vec<u8> {
     let encoded = match format {
         2 => postcard::to_allocvec(&Turnover::default()),
         3 => postcard::to_allocvec(&(BTreeMap::<MemberId, OpeningBalance>::new(), TURNAROUND_MS)),
-        _ => postcard::to_allocvec(&BTreeMap::<MemberId, Listed>::new()),
+        4 => postcard::to_allocvec(&BTreeMap::<MemberId, Listed>::new()),
+        _ => Ok(Vec::new()),
     };
     encoded.expect("it is plain data")
 }

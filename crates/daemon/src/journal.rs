@@ -21,9 +21,11 @@ pub struct Dates {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DatesError {
-    #[error("to: that is before `from`: give the first day and then the last")]
+    #[error("last_day: that is before the first day: swap the two")]
     Reversed,
-    #[error("to: no complete audit was made after {0}, so payments could be missing: audit after that day")]
+    #[error(
+        "last_day: no complete audit was made after {0}, so payments could be missing: audit after that day"
+    )]
     NotClosed(Date),
 }
 

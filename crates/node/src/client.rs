@@ -25,8 +25,6 @@ pub enum RequestError {
     Text(#[from] TextError),
     #[error(transparent)]
     Pay(#[from] PayError),
-    #[error("their admission has yet to leave this desk: try again in a few minutes")]
-    AdmissionWithheld,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

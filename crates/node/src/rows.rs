@@ -20,9 +20,8 @@ use harrow_post::rows as post;
 use self::wallets::Owners;
 use crate::{latest_charter, mark_as_restored};
 
-/// The tables of `steward/src/gossip.rs`.
+/// The table of `steward/src/gossip.rs`.
 pub const AMENDMENTS: u8 = 0x70;
-const WITHHELD: u8 = 0x77;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Unit {
@@ -30,7 +29,7 @@ enum Unit {
     Money,
     /// Other disks' wallets and tills. Nothing is run on them, so each row stands alone.
     Shelves,
-    /// What a desk has heard from the relays, and can hear again.
+    /// What a desk has heard from the relays, and the changes that it has yet to get decided.
     Desk,
     /// A desk's audits, and its members' last trades. Each row stands alone.
     Audits,
@@ -38,7 +37,7 @@ enum Unit {
     Issued,
     /// They have rules of their own.
     Texts,
-    /// The steward's notices, the log of amendments, and the mark on those that are withheld.
+    /// The steward's notices and the log of amendments.
     Signed,
 }
 
@@ -46,7 +45,7 @@ impl Unit {
     fn of(table: u8) -> Self {
         match table {
             0x30..=0x3f => Self::Texts,
-            AMENDMENTS | 0x71 | WITHHELD => Self::Signed,
+            AMENDMENTS | 0x71 => Self::Signed,
             0x72 | 0x7c => Self::Issued,
             0x85 | 0x86 | 0x8d => Self::Audits,
             _ if Shelf::TABLES.contains(&table) => Self::Shelves,
@@ -70,9 +69,6 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
     }
     for unit in [Unit::Desk, Unit::Issued].into_iter().filter(|&unit| is_broken(unit)) {
         disk.retain(|key, _| !unit.holds(key));
-    }
-    if broken.contains(&WITHHELD) && disk.keys().any(|key| key.starts_with(&[AMENDMENTS])) {
-        harrow_steward::doubt_withheld(disk)?;
     }
     if !is_latest || is_broken(Unit::Texts) {
         post::trim(disk)?;
@@ -134,10 +130,6 @@ pub fn keep_vouched(
         }
         None => Ok(false),
     })?;
-    if !speaks.contains(&holder) {
-        harrow_steward::drop_withheld(backup)?;
-    }
-    harrow_steward::drop_withheld_rekeying(backup, charter.member(holder).handset)?;
     harrow_steward::keep_genuine_notices(charter, backup, verifier)?;
     Ok(&writers | &others)
 }
@@ -175,14 +167,16 @@ pub fn add_backup(
     }
     post::add_backup(disk, &backup, |member| places.get(&member).copied().unwrap_or_default())?;
     let takes_desk = !disk.keys().any(|key| Unit::Desk.holds(key));
+    // The desk drops those changes unless they follow on from its log.
+    let is_queued = |key: &[u8]| key.first() == Some(&harrow_steward::desk::QUEUE.prefix);
+    let takes_queue = !disk.keys().any(is_queued);
     harrow_steward::desk::add_records(disk, &backup)?;
     harrow_steward::drop_rivals(&mut backup, disk)?;
-    // A disk that has every amendment of the backup knows better which of them are still withheld.
-    if backup.keys().all(|key| key.first() != Some(&AMENDMENTS) || disk.contains_key(key)) {
-        backup.retain(|key, _| key.first() != Some(&WITHHELD));
-    }
     backup.retain(|key, _| {
-        Unit::Signed.holds(key) || Unit::Shelves.holds(key) || takes_desk && Unit::Desk.holds(key)
+        Unit::Signed.holds(key)
+            || Unit::Shelves.holds(key)
+            || takes_desk && Unit::Desk.holds(key)
+            || takes_queue && is_queued(key)
     });
     disk.fill_from(backup);
     Ok(placed)

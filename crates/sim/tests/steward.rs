@@ -14,8 +14,12 @@ mod fetching;
 mod health;
 #[path = "steward/idle.rs"]
 mod idle;
+#[path = "steward/lost_desks.rs"]
+mod lost_desks;
 #[path = "steward/office.rs"]
 mod office;
+#[path = "steward/posers.rs"]
+mod posers;
 #[path = "steward/reach.rs"]
 mod reach;
 #[path = "steward/repair.rs"]
@@ -24,6 +28,8 @@ mod repair;
 mod roll_call;
 #[path = "steward/two_desks.rs"]
 mod two_desks;
+#[path = "steward/wires.rs"]
+mod wires;
 
 use harrow_base::Time;
 use harrow_base::disk::Disk;
@@ -405,67 +411,6 @@ fn a_desk_with_an_empty_disk_signs_nothing_until_it_has_its_own_amendments_back(
     }
 }
 
-/// A long valley, in which the steward goes to a member of the far ward. That place is cut off, with so many of the
-/// ward's relays, and the steward freezes the member there. Then the handset is lost, and at home a blank one is told to
-/// change a limit. The cut heals a day later.
-struct LostBeyondACut {
-    scenario: Scenario,
-    far: MemberId,
-}
-
-impl LostBeyondACut {
-    const LOST_AT: u64 = 2 * HOUR;
-
-    fn new(relays_beyond: usize, leaves_at: u64) -> Self {
-        let valley = Recipe { relays: 30, members: 30, handsets: 30, ..QUIET }.draw(1);
-        let charter = Scenario::found(&valley).unwrap().charter;
-        let home = |member| charter.handset(charter.member(member).handset).home;
-        let km = |member| charter.survey.km(home(member), home(STEWARD));
-        let far = charter.directory().map(|(id, _)| id).max_by(|&a, &b| km(a).total_cmp(&km(b))).unwrap();
-        let mut seats = *charter.witnesses(far);
-        assert!(seats.iter().all(|seat| !charter.witnesses(STEWARD).contains(seat)));
-        let km = |relay: RelayId| charter.survey.km(home(far), relay.into());
-        seats.sort_by(|&a, &b| km(a).total_cmp(&km(b)));
-
-        let name = |site| charter.survey.site(site).name.clone();
-        let east_km = seats.map(|seat| charter.survey.site(seat.into()).x_km);
-        let west_km = east_km.into_iter().fold(charter.survey.site(home(far)).x_km, f64::min);
-        let east_km = east_km.into_iter().fold(charter.survey.site(home(far)).x_km, f64::max);
-        let near_side = Vec::from_iter(seats[relays_beyond..].iter().map(|&seat| name(seat.into())));
-        let sites = valley.sites.iter().filter(|it| (west_km..=east_km).contains(&it.x_km));
-        let sites = sites.map(|it| it.site.clone()).filter(|it| !near_side.contains(it));
-        let goes_to = |member| Verb::Move { handset: "h0".into(), spot: name(home(member)) };
-        let events = [
-            (leaves_at, goes_to(far)),
-            (leaves_at + 10, Verb::Cut { sites: sites.collect() }),
-            (Self::LOST_AT + 50, goes_to(STEWARD)),
-            (DAY, Verb::Heal),
-        ];
-        Self { scenario: scenario_in(valley, events.into_iter().chain(lose_desk(Self::LOST_AT))), far }
-    }
-
-    fn mischief(&self) -> Mischief {
-        mischief(&self.scenario, &[(1800, freeze(self.far)), (20 * HOUR, limit(1)), (2 * DAY, limit(2))])
-    }
-
-    /// Returns whether the freeze was in force when the desk was lost, and whether it is in the log in the end.
-    fn play(&self, mischief: Mischief) -> (bool, bool) {
-        let mut simulation = Simulation::new(&self.scenario, mischief, ());
-        play_on(&mut simulation, Self::LOST_AT - 600);
-        let was_in_force = in_force(&self.scenario, &simulation) == [true];
-        play_on(&mut simulation, 3 * DAY);
-        let charter = handset(&self.scenario, &simulation, STEWARD).charter();
-        let forked = self.scenario.node_ids().filter(|&id| {
-            let held =
-                simulation.relay(id).map(Relay::charter).or(simulation.handset(id).map(Handset::charter));
-            !charter.amendments().starts_with(held.unwrap().amendments())
-        });
-        assert_eq!(Vec::from_iter(forked), [], "the charter has forked");
-        assert_eq!(charter.member(BEN).credit_limit.hundredths(), 2);
-        (was_in_force, charter.is_frozen(self.far))
-    }
-}
-
 fn in_force(scenario: &Scenario, simulation: &Simulation<()>) -> Vec<bool> {
     let steward = handset(scenario, simulation, STEWARD);
     let (desk, charter) = (steward.desk().unwrap(), steward.charter());
@@ -473,48 +418,17 @@ fn in_force(scenario: &Scenario, simulation: &Simulation<()>) -> Vec<bool> {
 }
 
 #[test]
-fn a_blank_desk_signs_over_no_amendment_that_got_out_beyond_a_cut_whether_in_force_or_not() {
-    let play = |relays_beyond| {
-        let story = LostBeyondACut::new(relays_beyond, 10);
-        story.play(story.mischief())
-    };
-    let ends: Vec<_> = [0, 1, 2, 3, 4, 7].into_par_iter().map(play).collect();
-    let never_left_the_desk = (false, false);
-    assert_eq!(ends, [[never_left_the_desk; 4].as_slice(), &[(false, true), (true, true)]].concat());
-}
-
-#[test]
-fn an_old_backup_that_is_added_to_a_disk_does_not_withhold_again_what_has_gone_out() {
-    let (amendment, mark) = ((vec![0x70, 1], vec![]), (vec![0x77], vec![1]));
-    let backup = Disk::from_iter([amendment.clone(), mark.clone()]);
-    for (mut disk, is_withheld) in [(Disk::new(), true), (Disk::from_iter([amendment]), false)] {
-        harrow_node::rows::add_backup(&mut disk, backup.clone(), false).unwrap();
-        assert_eq!(disk.contains_key(&mark.0), is_withheld);
-    }
-}
-
-/// The steward's word was for a ward that has since been mended, and must not leave the desk unguarded for good.
-#[test]
-fn a_desk_that_was_told_to_proceed_reserves_its_numbers_again_once_the_relays_have_taken_an_amendment() {
-    let story = LostBeyondACut::new(1, 1200);
-    let (mut mischief, desk) = (story.mischief(), story.scenario.handset_of(STEWARD));
-    mischief.tasks.extend([Task::Proceed, limit(5)]);
-    mischief.pranks.splice(..0, [3, 4].map(|task| (Time::from_secs(1), desk, Prank::Task(task))));
-    story.play(mischief);
-}
-
-#[test]
-fn a_steward_can_proceed_with_a_handover_that_too_few_relays_are_left_to_reserve() {
+fn a_steward_can_force_a_handover_that_too_few_relays_are_left_to_decide() {
     let charter = scenario([]).charter;
     let seats = *charter.witnesses(STEWARD);
     let others = Vec::from_iter(charter.relays_in_service().filter(|it| !seats[..3].contains(it)));
     let scenario = scenario(deaths(1, &others, &charter));
     let heir = Successor::sign(charter.member(BEN).handset, &Secret::from_seed(&[9; 32]), &charter);
-    let tasks = [(10, Task::Amend(Change::HandOver(heir))), (HOUR, Task::Proceed)];
-    let mut simulation = play(&scenario, &tasks, HOUR - 600);
-    assert!(handset(&scenario, &simulation, STEWARD).withholds(1));
-    play_on(&mut simulation, 2 * HOUR);
-    assert!(!handset(&scenario, &simulation, STEWARD).withholds(1));
+    let tasks = [(10, Task::Amend(Change::HandOver(heir))), (HOUR, Task::Proceed), (2 * HOUR, Task::Force)];
+    let mut simulation = play(&scenario, &tasks, 2 * HOUR - 600);
+    assert_eq!(handset(&scenario, &simulation, STEWARD).charter().edition(), 0);
+    play_on(&mut simulation, 3 * HOUR);
+    assert_eq!(handset(&scenario, &simulation, STEWARD).charter().edition(), 1);
     assert_eq!(simulation.take_stock().troubles, [""; 0]);
 }
 
@@ -522,7 +436,7 @@ fn a_steward_can_proceed_with_a_handover_that_too_few_relays_are_left_to_reserve
 /// numbers, and then the backup is put in its place and signs a limit. Returns what the handset turned down.
 /// The last member's number is a vacancy.
 fn restore_over_a_used_number(
-    withheld: &[Task],
+    queued: &[Task],
     rival: Task,
     requests: impl IntoIterator<Item = (u64, Verb)>,
 ) -> Vec<String> {
@@ -541,8 +455,8 @@ fn restore_over_a_used_number(
     let mut founding = Charter::clone(&scenario.charter);
     let vacancy = founding.members.at_mut(NEWCOMER.index());
     (vacancy.name, vacancy.key) = (String::new(), Secret::from_seed(&[0; 32]).enrol().key);
-    let withheld = withheld.iter().map(|task| (10, task.clone()));
-    let tasks = Vec::from_iter(withheld.chain([(3 * HOUR, rival.clone()), (10 * HOUR, limit(3))]));
+    let queued = queued.iter().map(|task| (10, task.clone()));
+    let tasks = Vec::from_iter(queued.chain([(3 * HOUR, rival.clone()), (10 * HOUR, limit(3))]));
     let mischief = Mischief { founding: Some(founding.into()), ..mischief(&scenario, &tasks) };
     let mut simulation = Simulation::new(&scenario, mischief, ());
     play_on(&mut simulation, 12 * HOUR);
@@ -555,25 +469,25 @@ fn restore_over_a_used_number(
 }
 
 #[test]
-fn a_desk_from_a_backup_with_a_withheld_amendment_signs_again_though_that_number_has_been_used() {
+fn a_desk_from_a_backup_with_a_queued_change_signs_again_though_that_number_has_been_used() {
     let charter = scenario([]).charter;
     let (home, ward) = (charter.handset(HandsetId(0)).home, charter.member(STEWARD).ward);
     let room = Task::Amend(Change::MakeRoom { home, ward, count: 1 });
     let heir = Successor::sign(charter.member(BEN).handset, &Secret::from_seed(&[9; 32]), &charter);
     let handover = Task::Amend(Change::HandOver(heir));
-    for withheld in [
+    for queued in [
         vec![limit(1)],
         vec![room, admit(MemberId::at(QUIET.members)), freeze(BEN)],
         vec![handover],
         vec![limit(2)],
     ] {
-        assert_eq!(restore_over_a_used_number(&withheld, limit(2), []), [""; 0], "{withheld:?}");
+        assert_eq!(restore_over_a_used_number(&queued, limit(2), []), [""; 0], "{queued:?}");
     }
 }
 
 /// The newcomer's number goes to someone else, so a payment or a text that named it would be for the wrong member.
 #[test]
-fn a_desk_neither_pays_nor_writes_to_someone_whose_admission_it_may_have_to_take_back() {
+fn a_desk_neither_pays_nor_writes_to_someone_whose_admission_is_not_decided() {
     let name = || scenario([]).charter.member(NEWCOMER).name.to_owned();
     let pay = Verb::Pay { id: "p".into(), payer: "m0".into(), payee: name(), amount: 1, handset: None };
     let text = Verb::Text { id: "t".into(), sender: "m0".into(), recipient: name(), body: "Welcome".into() };
@@ -581,8 +495,10 @@ fn a_desk_neither_pays_nor_writes_to_someone_whose_admission_it_may_have_to_take
     let other = Change::Admit { member: NEWCOMER, name: "Joe".into(), limit: Amount::ZERO, application };
     let refusals =
         restore_over_a_used_number(&[admit(NEWCOMER)], Task::Amend(other), [(20, pay), (21, text)]);
-    let is_both = |it: &str| it.contains("admission has yet to leave") && it.contains("2 times");
-    assert!(matches!(&refusals[..], [only] if is_both(only)), "{refusals:?}");
+    assert!(
+        refusals.len() == 2 && refusals.iter().all(|it| it.contains("not in the directory")),
+        "{refusals:?}"
+    );
 }
 
 #[test]
@@ -706,15 +622,17 @@ fn a_desk_that_has_restarted_can_replace_the_dead_relays_of_its_own_ward() {
     let mishaps = |dead: usize| {
         scenario(deaths(HOUR, &seats[7 - dead..], &charter).into_iter().chain(restart_desk(6 * HOUR, 0.0)))
     };
-    let (replacement, word) = ((8 * HOUR, replace(seats[6], 1)), (7 * HOUR, Task::Proceed));
-    for (dead, tasks) in [(2, vec![]), (3, vec![]), (4, vec![word])] {
+    let replacement = (8 * HOUR, replace(seats[6], 1));
+    let [proceed, force] = [Task::Proceed, Task::Force].map(|word| (7 * HOUR, word));
+    for (dead, tasks) in [(2, vec![]), (3, vec![proceed.clone()]), (4, vec![force])] {
         let scenario = mishaps(dead);
         let mut simulation = play(&scenario, &[tasks, vec![replacement.clone()]].concat(), 10 * HOUR);
         assert_eq!(simulation.relay(seats[0].into()).unwrap().charter().edition(), 1, "with {dead} dead");
         assert_eq!(simulation.take_stock().troubles, [""; 0]);
     }
-    // Those four may only be cut off, and hold an amendment. The steward must say that it is not so.
-    assert_eq!(refusals(&mishaps(4), &[replacement]).len(), 1);
+    // They may only be cut off, and have decided an amendment. The steward must say that it is not so.
+    assert_eq!(refusals(&mishaps(3), std::slice::from_ref(&replacement)).len(), 1);
+    assert_eq!(refusals(&mishaps(4), &[proceed, replacement]).len(), 1);
 }
 
 #[test]
@@ -761,7 +679,7 @@ fn a_ward_with_four_relays_dead_pays_again_once_two_of_them_are_replaced() {
 
     let successor = |relay| Card::of(&Secret::from_seed(&successor_seed(&scenario, relay)));
     let tasks = seated.map(|(relay, at)| {
-        [(at - 10, Task::Proceed), (at, Task::Amend(Change::Replace { relay, card: successor(relay) }))]
+        [(at - 10, Task::Force), (at, Task::Amend(Change::Replace { relay, card: successor(relay) }))]
     });
     let mut mischief = mischief(&scenario, &tasks.concat());
     mischief.pranks.extend(seated.map(|(relay, at)| (Time::from_secs(at + 10), relay.into(), Prank::Refit)));
@@ -784,7 +702,7 @@ fn a_second_seat_of_a_ward_cannot_change_until_the_first_has_caught_up() {
         matches!(&troubles[..], [only] if only.contains("one relay of a ward at a time")),
         "{troubles:?}"
     );
-    assert_eq!(handset(&scenario, &simulation, STEWARD).charter().edition(), 2);
+    assert_eq!(handset(&scenario, &simulation, STEWARD).draft_charter().edition(), 2);
 }
 
 #[test]
@@ -870,7 +788,7 @@ fn a_freeze_leaves_the_desk_within_the_hour_in_a_jam() {
     let scenario = jam([]);
     let simulation = play(&scenario, &[(2400, freeze(BEN))], 2400 + HOUR);
     let steward = handset(&scenario, &simulation, STEWARD);
-    assert!(steward.charter().is_frozen(BEN) && !steward.withholds(1));
+    assert!(steward.charter().is_frozen(BEN));
 }
 
 /// Its own payments leave it no airtime in hand until the jam is over, which takes seven hours.
@@ -886,7 +804,13 @@ fn a_steward_who_keeps_asking_for_reports_does_not_keep_the_desk_waiting_for_thr
     let dead = deaths(1, &charter.witnesses(STEWARD)[4..], &charter);
     let scenario = scenario(dead.into_iter().chain(restart_desk(HOUR, 0.0)));
     let asking = (HOUR + 120..3 * HOUR).step_by(120).map(|at| (at, Task::AskForReports));
-    assert_eq!(refusals(&scenario, &Vec::from_iter(asking.chain([(3 * HOUR, freeze(BEN))]))), [""; 0]);
+    assert_eq!(
+        refusals(
+            &scenario,
+            &Vec::from_iter(asking.chain([(3 * HOUR, Task::Proceed), (3 * HOUR + 1, freeze(BEN))]))
+        ),
+        [""; 0]
+    );
 }
 
 /// The payer's ward is out of touch with the desk from before Ben begins to leave until the fourth hour.

@@ -129,7 +129,7 @@ fn a_desk_is_ready_half_an_hour_after_a_whole_valley_has_started_on_one_channel(
         let mut simulation = Simulation::new(&scenario, mischief.clone(), ());
         while simulation.now() < Time::from_secs(1800) && simulation.advance() {}
         let handset = simulation.handset(desk).unwrap();
-        assert!(handset.desk().unwrap().is_ready(handset.charter()), "the desk is not ready");
+        assert!(handset.desk().unwrap().is_ready(), "the desk is not ready");
     }
 }
 

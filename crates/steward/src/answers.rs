@@ -1,28 +1,24 @@
-//! A relay's answers to the desk: how it is, and what its books hold.
+//! A relay's answers to the desk: how it is, how it votes, and what its books hold.
 
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::keys::Secret;
-use harrow_charter::stewardship::{Change, Steward};
-use harrow_charter::{Address, Charter, Urgency};
+use harrow_charter::stewardship::Steward;
+use harrow_charter::{Address, Charter, Parcel, RelayId, SEATS, Urgency};
 use harrow_ledger::papers::{Wire, page_of};
 use harrow_ledger::witness::{LOG_END, Position, WitnessCore, position};
 use harrow_payments::{Turn, Witness};
-use serde::{Deserialize, Serialize};
 
-use crate::curbs::{Coverage, held_after};
+use crate::curbs::Coverage;
 use crate::message::{
-    Answer, LogHead, Message, Page, Promise, Question, Recovery, Report, SERIAL_COUNT_BITS, Settled, Summary,
+    Answer, Circuit, LogHead, Message, Page, Question, Recovery, Report, SERIAL_COUNT_BITS, Settled, Summary,
     short,
 };
 use crate::pace::if_idle;
+use crate::seat::Seat;
 use crate::vitals::{Symptoms, Vitals};
-
-const RESERVED: Table<(), LogHead> = Table::new(0x76);
-const PROMISED: Table<(), Ballot> = Table::new(0x78);
-const LAST_CURBED: Table<(), u64> = Table::new(0x8f);
 
 /// A question of an older session could be played again, at the cost of one answer that the desk ignores.
 const SESSIONS_MAX: usize = 64;
@@ -37,42 +33,44 @@ pub struct Load {
     pub battery_percent: Option<u8>,
 }
 
-/// One start of one desk. Every seat puts them in the same order.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Ballot {
-    /// So that no term of a former steward's, however high, can keep a later one out.
-    handovers: u32,
-    term: u32,
-    session: u64,
+/// The serials that have been answered, as in IPsec. A question on a circuit may be overtaken by later ones.
+#[derive(Clone, Copy)]
+struct ReplayWindow {
+    last: u64,
+    /// Bit `n` is for the serial `last - n`.
+    seen: u64,
+}
+
+impl ReplayWindow {
+    /// `None` if the serial has been answered, or is too old to tell.
+    fn with(self, serial: u64) -> Option<Self> {
+        let shifted = |bits: u64, by: u64| bits.checked_shl(by.try_into().ok()?);
+        if serial > self.last {
+            return Some(Self {
+                last: serial,
+                seen: shifted(self.seen, serial - self.last).unwrap_or(0) | 1,
+            });
+        }
+        let bit = shifted(1, self.last - serial).filter(|bit| self.seen & bit == 0)?;
+        Some(Self { seen: self.seen | bit, ..self })
+    }
 }
 
 pub struct Answerer {
     secret: Secret,
-    /// The last serial of each of the desk's sessions, the latest last.
-    serials: VecDeque<u64>,
-    /// The furthest that a desk has said that it has signed. See `desk/reports.rs`.
-    reserved: Option<LogHead>,
-    /// The session that said so, which may add to its own reservation before it has heard that it holds.
-    reserved_by: Option<u64>,
-    /// It reserves nothing for an earlier one.
-    promised: Ballot,
+    /// For each of the desk's sessions, the latest last.
+    windows: VecDeque<ReplayWindow>,
+    seat: Seat,
     coverage: Coverage,
-    /// The serial of the last question that brought curbs. An earlier one of its session could lift some of them.
-    last_curbed: Option<u64>,
 }
 
 impl Answerer {
     pub fn new(secret: Secret, disk: &Disk) -> Result<Self, Damaged> {
-        let reserved = RESERVED.load::<Vec<_>>(disk)?.pop().map(|((), head)| head);
-        let promised = PROMISED.load::<Vec<_>>(disk)?.pop().map(|((), ballot)| ballot).unwrap_or_default();
         Ok(Self {
             secret,
-            serials: VecDeque::new(),
-            reserved,
-            reserved_by: None,
-            promised,
+            windows: VecDeque::new(),
+            seat: Seat::load(disk)?,
             coverage: Coverage::load(disk)?,
-            last_curbed: LAST_CURBED.load::<Vec<_>>(disk)?.pop().map(|((), serial)| serial),
         })
     }
 
@@ -86,16 +84,15 @@ impl Answerer {
         tag: u32,
     ) -> Option<Steward> {
         let is_of_session = |other: u64| other >> SERIAL_COUNT_BITS == serial >> SERIAL_COUNT_BITS;
-        if self.serials.iter().chain(&self.last_curbed).any(|&last| is_of_session(last) && last >= serial) {
-            return None;
-        }
+        let window = self.windows.iter().find(|it| is_of_session(it.last)).copied();
+        let window = window.map_or(Some(ReplayWindow { last: serial, seen: 1 }), |it| it.with(serial))?;
         let has_asked = |it: &Steward| tag == question.tag(&self.secret, &it.key, serial);
         let deputy =
             || charter.deputy().and_then(|it| Some(Steward { key: it.card.key()?, handset: it.handset }));
         let asker = charter.steward().cloned().filter(has_asked).or_else(|| deputy().filter(has_asked))?;
-        self.serials.retain(|&last| !is_of_session(last));
-        self.serials.push_back(serial);
-        self.serials.drain(..self.serials.len().saturating_sub(SESSIONS_MAX));
+        self.windows.retain(|it| !is_of_session(it.last));
+        self.windows.push_back(window);
+        self.windows.drain(..self.windows.len().saturating_sub(SESSIONS_MAX));
         Some(asker)
     }
 
@@ -109,34 +106,12 @@ impl Answerer {
         witnesses: &[Witness],
         condition: (Load, impl FnOnce() -> Symptoms),
     ) -> Option<Charter> {
-        let (known, session) = (self.head(turn.charter), serial >> SERIAL_COUNT_BITS);
-        let promise = match *question {
-            Question::Promise { term } | Question::Reserve { term, .. } => {
-                Some(self.promise(turn, term, session))
-            }
-            _ => None,
-        };
-        if let Question::Reserve { after, head, .. } = *question
-            && promise == Some(Promise::Given)
-            && head.edition > known.edition
-            && (known.edition <= after || (self.reserved, self.reserved_by) == (Some(known), Some(session)))
-        {
-            RESERVED.put(turn.writes(), &(), &head);
-            (self.reserved, self.reserved_by) = (Some(head), Some(session));
-        }
-        let curbed = match question {
-            Question::Reserve { curbs: Some(page), .. } if promise == Some(Promise::Given) => {
-                LAST_CURBED.put(turn.writes(), &(), self.last_curbed.insert(serial));
-                self.coverage.accept(turn, page)
-            }
-            _ => None,
-        };
-        let Some(answer) = self.look_up(turn, question, promise, witnesses, condition) else {
-            return curbed;
-        };
+        let curbed =
+            if let Question::Curbs(page) = question { self.coverage.accept(turn, page) } else { None };
+        let Some(answer) = self.look_up(turn, question, witnesses, condition) else { return curbed };
         let urgency = match question {
             // A freeze may be waiting for it.
-            Question::Promise { .. } | Question::Reserve { .. } | Question::Curbs { .. } => Urgency::Payment,
+            Question::Promise { .. } | Question::Accept(_) | Question::Curbs(_) => Urgency::Payment,
             Question::Report => Urgency::Text,
             _ => if_idle(turn),
         };
@@ -145,45 +120,43 @@ impl Answerer {
         curbed
     }
 
-    fn promise(&mut self, turn: &mut Turn, term: u32, session: u64) -> Promise {
-        let handovers =
-            turn.charter.amendments().iter().filter(|it| matches!(it.change, Change::HandOver(_)));
-        let ballot = Ballot { handovers: handovers.count() as u32, term, session };
-        if ballot > self.promised {
-            PROMISED.put(turn.writes(), &(), &ballot);
-            self.promised = ballot;
-        }
-        if ballot == self.promised { Promise::Given } else { Promise::Outbid(self.promised.term) }
-    }
-
-    fn head(&self, charter: &Charter) -> LogHead {
-        self.reserved.filter(|it| it.edition > charter.edition()).unwrap_or_else(|| LogHead::of(charter))
+    /// Adds its vote, and returns the circuit for passing on.
+    pub fn answer_circuit(&mut self, turn: &mut Turn, mut circuit: Circuit) -> Option<Parcel> {
+        let (serial, question, (own, tag)) =
+            (circuit.serial, circuit.question.as_ref()?, circuit.stops.pop()?);
+        let Question::Accept(proposal) = question else { return None };
+        let is_listed = |&(relay, _): &(RelayId, u32)| relay.index() < turn.charter.relays.len();
+        (circuit.stops.iter().all(is_listed) && circuit.stops.len() + circuit.answers.len() < SEATS)
+            .then_some(())?;
+        let steward = self.admit(turn.charter, serial, question, tag)?;
+        let answer = Answer::Vote(self.seat.accept(turn, proposal));
+        let tag = answer.tag(&self.secret, &steward.key, serial);
+        circuit.answers.push((own, answer, tag));
+        let next = circuit.stops.last().map(|&(relay, _)| Address::Relay(relay));
+        circuit.question.take_if(|_| next.is_none());
+        Some(
+            Message::Circuit(circuit)
+                .to_parcel(next.unwrap_or(Address::Handset(steward.handset)), Urgency::Payment),
+        )
     }
 
     fn look_up(
-        &self,
-        turn: &Turn,
+        &mut self,
+        turn: &mut Turn,
         question: &Question,
-        promise: Option<Promise>,
         witnesses: &[Witness],
         (load, symptoms): (Load, impl FnOnce() -> Symptoms),
     ) -> Option<Answer> {
         let charter = turn.charter;
         let witness_of = |ward| witnesses.iter().map(Witness::core).find(|witness| witness.ward() == ward);
         Some(match *question {
-            Question::Report | Question::Promise { .. } | Question::Reserve { .. } => {
+            Question::Report | Question::Curbs(_) => {
                 let vitals = Vitals::own(turn.now, load.battery_percent);
                 let coverage = self.coverage.beyond(charter.edition());
-                Answer::Report(
-                    report(charter, witnesses, load),
-                    self.head(charter),
-                    promise,
-                    vitals,
-                    coverage,
-                    symptoms(),
-                )
+                Answer::Report(report(charter, witnesses, load), vitals, coverage, symptoms())
             }
-            Question::Curbs { after } => Answer::Curbs { after, curbs: held_after(charter, after) },
+            Question::Promise { ballot, edition } => Answer::Vote(self.seat.promise(turn, ballot, edition)),
+            Question::Accept(ref proposal) => Answer::Vote(self.seat.accept(turn, proposal)),
             Question::Books { ward, from, until, ref held } => {
                 Answer::Books(page(charter, witness_of(ward)?, from, until, held.as_deref())?)
             }

@@ -17,7 +17,7 @@ use crate::answers::{Answerer, Load};
 use crate::board::Board;
 use crate::gossip::{Doubts, Gossip, urgency_for_handsets};
 use crate::message::{Message, Pull};
-use crate::pace::{Bucket, is_idle};
+use crate::pace::{Bucket, QUESTION_BYTES, is_idle};
 use crate::parameters::roll_call::START_UP;
 use crate::repair::RelayRepair;
 use crate::tree::{Tree, stand_ins};
@@ -194,6 +194,12 @@ impl Crier {
                     let condition = (load, || self.watchdog.report());
                     return self.answerer.answer(turn, &asker, serial, &question, witnesses, condition);
                 }
+            }
+            Message::Circuit(circuit) => {
+                let parcel = self.answerer.answer_circuit(turn, circuit)?;
+                // Amendments that wait to be passed on make way for it, or together they would spend what is kept for curbs.
+                self.gossip.budget.charge(turn.now, QUESTION_BYTES + parcel.bytes.len());
+                turn.effects.parcels.push(parcel);
             }
             Message::Pull(pull) => self.hear_pull(turn, from, &pull),
             Message::Cried(notice) if notice.village.is_none() => _ = self.keep(turn, &notice),

@@ -1,9 +1,8 @@
 //! How a freeze, a lower limit or a move overtakes the log, which can be a day behind after a run of admissions.
 //!
-//! The desk adds each [`Curb`] to the question by which it reserves the amendment's number, and asks the member's seven
-//! witnesses at once. That is a few bytes under the tag of the desk and that relay. No signed amendment leaves before its
-//! number is reserved, so the log cannot fork. Every report says how far the relay holds the curbs, so the desk makes good
-//! what a relay has lost, and lifts those of amendments that were taken back.
+//! Once an amendment is decided, the desk sends its [`Curb`] straight to the member's seven witnesses. That is a few bytes
+//! under the tag of the desk and that relay. A curb is never lifted: it lapses when the log reaches its number. Every report
+//! says how far the relay holds the curbs, so the desk makes good what a relay has lost.
 
 use alloc::vec::Vec;
 
@@ -18,7 +17,7 @@ use crate::message::LogHead;
 const HELD: Table<(), (Coverage, Vec<Curb>)> = Table::new(0x80);
 
 /// So many fit in one frame with the rest of the question.
-pub(crate) const PAGE_MAX: usize = 12;
+const PAGE_MAX: usize = 12;
 
 /// Each class is sent in its own order, so that no freeze waits behind a whole sheet of lower limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,10 +45,6 @@ impl Coverage {
         self.0[class as usize].filter(|head| head.agrees_with(charter))
     }
 
-    pub(crate) fn agrees_with(&self, charter: &Charter) -> bool {
-        self.0.iter().flatten().all(|head| head.agrees_with(charter))
-    }
-
     pub(crate) fn beyond(self, edition: u32) -> Self {
         Self(self.0.map(|head| head.filter(|head| head.edition > edition)))
     }
@@ -65,10 +60,7 @@ impl Coverage {
             return None;
         }
         *held = Some(page.until);
-        let last = if page.is_last() { u32::MAX } else { page.until.edition };
-        let is_replaced =
-            |it: &Curb| Class::of(it) == page.class && it.number > page.after.edition && it.number <= last;
-        let kept = charter.curbs_ahead().filter(|curb| !is_replaced(curb));
+        let kept = charter.curbs_ahead().filter(|curb| !page.curbs.contains(curb));
         let row = (*self, Vec::from_iter(kept.chain(page.curbs.iter().copied())));
         HELD.put(turn.writes(), &(), &row);
         Some(charter.with_curbs_ahead(row.1))
@@ -88,15 +80,13 @@ impl CurbPage {
     /// On the desk: what to send next to a relay that has reported this edition and this coverage.
     pub(crate) fn next(charter: &Charter, relay: RelayId, edition: u32, coverage: Coverage) -> Option<Self> {
         Class::ALL.into_iter().find_map(|class| {
-            let held = coverage.of(class, charter);
-            let after = held.map_or(edition, |head| head.edition);
+            let after = coverage.of(class, charter).map_or(edition, |head| head.edition);
             let lacked =
                 charter.amendments().iter().skip(after as usize).filter_map(|it| charter.curb_of(it));
             let concerns =
                 |it: &Curb| Class::of(it) == class && charter.witnesses(it.member).contains(&relay);
             let curbs = Vec::from_iter(lacked.filter(concerns).take(PAGE_MAX));
-            let has_withdrawn = held != coverage.0[class as usize];
-            let until = curbs.last().map(|curb| curb.number).or(has_withdrawn.then_some(after))?;
+            let until = curbs.last()?.number;
             Some(Self {
                 class,
                 after: LogHead::at(charter, after)?,
@@ -115,7 +105,7 @@ impl CurbPage {
         postcard::to_allocvec(self).expect("a page is plain data").len()
     }
 
-    /// The log has no later curb for this relay, so any that it holds was taken back.
+    /// The log has no later curb for this relay.
     fn is_last(&self) -> bool {
         self.curbs.len() < PAGE_MAX
     }
@@ -125,14 +115,6 @@ impl CurbPage {
         self.class == Class::Stop
             || self.curbs.first().is_some_and(|it| it.number <= limits_until && self.is_last())
     }
-}
-
-/// On a relay: a page of the curbs that it holds ahead of its log, oldest first.
-pub(crate) fn held_after(charter: &Charter, after: u32) -> Vec<Curb> {
-    let mut curbs = Vec::from_iter(charter.curbs_ahead().filter(|curb| curb.number > after));
-    curbs.sort_by_key(|curb| curb.number);
-    curbs.truncate(PAGE_MAX);
-    curbs
 }
 
 fn load(disk: &Disk) -> Result<(Coverage, Vec<Curb>), Damaged> {

@@ -19,10 +19,6 @@ use crate::message::Message;
 use crate::pace::{Bucket, DevicesShare, RoutineBudget, after_patience, askers_max, is_same_asker};
 
 const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
-const WITHHELD: Table<(), u32> = Table::new(0x77);
-
-/// In place of the first withheld number, on a disk that may have lost it. No amendment has this one.
-pub(crate) const MARK_LOST: u32 = 0;
 
 const AGAIN: Backoff = Backoff::secs(45, 1800);
 /// A device that has not answered in this many tries is left to ask for itself.
@@ -74,48 +70,15 @@ pub fn has_foreign_amendments(
     Ok(first.is_some_and(|it| !charter.was_signed(&it, verifier)))
 }
 
-/// Takes out the mark on withheld amendments, and those amendments with it, since without it they would be passed on.
-pub fn drop_withheld(disk: &mut Disk) -> Result<(), Damaged> {
-    let Some(((), first)) = WITHHELD.load::<Vec<_>>(disk)?.pop() else { return Ok(()) };
-    disk.retain(|key, _| !key.starts_with(&[WITHHELD.prefix]));
-    drop_from(disk, first)
-}
-
-/// Takes out of a backup a withheld handover to this very handset. Its new key is in no backup, and may have been lost with
-/// the handset. If the handover has gone out since, it is fetched again.
-pub fn drop_withheld_rekeying(backup: &mut Disk, handset: HandsetId) -> Result<(), Damaged> {
-    let Some(((), first)) = WITHHELD.load::<Vec<_>>(backup)?.pop() else { return Ok(()) };
-    let is_rekeying = |it: &Amendment| matches!(&it.change, Change::HandOver(to) if to.handset == handset);
-    // Nothing is signed after a handover until that has gone out.
-    match AMENDMENTS.load::<BTreeMap<_, _>>(backup)?.pop_last().filter(|(_, it)| is_rekeying(it)) {
-        Some((number, _)) if number == first => drop_withheld(backup),
-        Some((number, _)) if number > first => drop_from(backup, number),
-        _ => Ok(()),
-    }
-}
-
-/// For a damaged disk on which the mark on withheld amendments may have been.
-pub fn doubt_withheld(disk: &mut Disk) -> Result<(), Damaged> {
-    if WITHHELD.load::<Vec<_>>(disk)?.is_empty() {
-        let mut writes = Writes::default();
-        WITHHELD.put(&mut writes, &(), &MARK_LOST);
-        writes.apply_to(disk);
-    }
-    Ok(())
-}
-
 /// Takes out of a backup the first amendment that differs from the disk's, and all that rest on it.
 pub fn drop_rivals(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
     let mut differing = backup.clone();
     differing.retain(|key, value| disk.get(key).is_some_and(|own| own != value));
     let first = AMENDMENTS.load::<BTreeMap<_, _>>(&differing)?.into_keys().next();
-    first.map_or(Ok(()), |first| drop_from(backup, first))
-}
-
-fn drop_from(disk: &mut Disk, first: u32) -> Result<(), Damaged> {
-    let (kept, mut writes) = (AMENDMENTS.load::<BTreeMap<_, _>>(disk)?, Writes::default());
+    let Some(first) = first else { return Ok(()) };
+    let (kept, mut writes) = (AMENDMENTS.load::<BTreeMap<_, _>>(backup)?, Writes::default());
     kept.range(first..).for_each(|(number, _)| AMENDMENTS.remove(&mut writes, number));
-    writes.apply_to(disk);
+    writes.apply_to(backup);
     Ok(())
 }
 
@@ -195,10 +158,6 @@ pub struct Gossip {
     nonces: BTreeSet<u32>,
     /// The last amendment that each relay's retired keys have asked for. Such a key may be stolen, so it gets each only once.
     sent_to_retired: BTreeMap<RelayId, u32>,
-    /// On a desk: the first amendment that it has signed and may not pass on yet, as its number is not reserved.
-    withheld_from: Option<u32>,
-    /// Another desk's amendment that has got out under that number.
-    rival: Option<Amendment>,
 }
 
 impl Gossip {
@@ -210,51 +169,11 @@ impl Gossip {
         for (number, _) in kept.iter().filter(|&(&number, it)| held(number) != Some(it)) {
             AMENDMENTS.remove(turn.writes(), number);
         }
-        let withheld_from = WITHHELD.load::<Vec<_>>(disk)?.pop().map(|((), number)| number);
-        let mut gossip = Self { withheld_from, ..Self::default() };
-        if withheld_from > Some(charter.edition()) || has_rival(charter, &kept) {
-            gossip.withhold_from(turn, None);
-        }
-        Ok(gossip)
+        Ok(Self::default())
     }
 
     pub fn on_relay(self, id: RelayId, secret: Secret) -> Self {
         Self { relay: Some((id, secret)), ..self }
-    }
-
-    /// The amendments that others may have.
-    pub fn released<'a>(&self, charter: &'a Charter) -> &'a [Amendment] {
-        let log = charter.amendments();
-        self.withheld_from.and_then(|first| log.get(..first.checked_sub(1)? as usize)).unwrap_or(log)
-    }
-
-    pub fn withheld_from(&self) -> Option<u32> {
-        self.withheld_from
-    }
-
-    pub fn withhold_from(&mut self, turn: &mut Turn, first: Option<u32>) {
-        match (core::mem::replace(&mut self.withheld_from, first), first) {
-            (_, Some(first)) => WITHHELD.put(turn.writes(), &(), &first),
-            (Some(_), None) => WITHHELD.remove(turn.writes(), &()),
-            (None, None) => {}
-        }
-    }
-
-    pub fn is_overtaken(&self) -> bool {
-        self.rival.is_some()
-    }
-
-    /// Drops all that is withheld from the disk, in favour of the rival. The node must start again from that disk.
-    pub fn give_way(&mut self, turn: &mut Turn) {
-        let Some(rival) = &self.rival else { return };
-        (rival.number + 1..=turn.charter.edition()).for_each(|it| AMENDMENTS.remove(turn.writes(), &it));
-        AMENDMENTS.put(turn.writes(), &rival.number, rival);
-        WITHHELD.remove(turn.writes(), &());
-    }
-
-    /// What is withheld does not count, since others may hold something else under those numbers.
-    pub fn edition(&self, charter: &Charter) -> u32 {
-        self.released(charter).len() as u32
     }
 
     /// Compares editions with `peer` from `at` on, until they are level. A call under way keeps its pace.
@@ -277,12 +196,12 @@ impl Gossip {
     }
 
     pub fn hear_edition(&mut self, turn: &mut Turn, from: Address, edition: u32, is_question: bool) {
-        let own = self.edition(turn.charter);
+        let own = turn.charter.edition();
         self.owed.retain(|&(peer, number)| peer != from || number > edition);
         if edition >= own {
             self.hang_up(from);
         }
-        if edition > own && !self.is_overtaken() {
+        if edition > own {
             self.add_source(turn, from, edition);
         } else if is_question && !is_unlisted(turn.charter, from) && self.may_answer(turn.now, from) {
             let urgency = if edition < own { Urgency::Payment } else { Urgency::Text };
@@ -300,7 +219,7 @@ impl Gossip {
             self.sources[turn.dice.random_range(1..SOURCES_MAX)] = (peer, edition);
         }
         if self.wanted_by.is_none() {
-            self.want_after(turn, self.edition(turn.charter));
+            self.want_after(turn, turn.charter.edition());
         }
     }
 
@@ -379,7 +298,7 @@ impl Gossip {
         if is_unlisted(turn.charter, from) {
             return;
         }
-        let wanted = self.released(turn.charter).get((number as usize).wrapping_sub(1));
+        let wanted = turn.charter.amendments().get((number as usize).wrapping_sub(1));
         if wanted.is_some() && admits(self, turn) {
             self.owe(turn, from, number);
         }
@@ -403,7 +322,7 @@ impl Gossip {
     /// The amendment that a device has asked for, if it must wait for the devices' share.
     pub fn held_back<'a>(&self, turn: &Turn<'a>, asker: Address) -> Option<&'a Amendment> {
         let (_, number) = self.owed.iter().find(|(peer, _)| *peer == asker && is_device(asker))?;
-        self.released(turn.charter).get(*number as usize - 1).filter(|_| !self.devices_share.allows(turn))
+        turn.charter.amendments().get(*number as usize - 1).filter(|_| !self.devices_share.allows(turn))
     }
 
     fn send_owed(&mut self, turn: &mut Turn) {
@@ -431,11 +350,11 @@ impl Gossip {
             && let Some(place) =
                 (0..self.owed.len()).filter(may_go).min_by_key(|&place| rank(&self.owed[place]))
             && let Some((to, number)) = self.owed.remove(place)
-            && let Some(amendment) = self.released(turn.charter).get(number as usize - 1)
+            && let Some(amendment) = turn.charter.amendments().get(number as usize - 1)
         {
             if !is_device(to) {
                 if number > self.sent_furthest {
-                    let has_more = self.relay.is_none() && number < self.edition(turn.charter);
+                    let has_more = self.relay.is_none() && number < turn.charter.edition();
                     self.first_copy = has_more.then_some((to, turn.now + NEXT_WANT_WAIT));
                     self.sent_furthest = number;
                 }
@@ -458,7 +377,7 @@ impl Gossip {
     /// Tells a handset of the curbs on its household that lie beyond the amendment that it wants.
     fn send_curbs(&self, turn: &mut Turn, to: Address, wanted: u32) {
         let (charter, Some(household)) = (turn.charter, to.handset()) else { return };
-        for curb in standing_on(household, wanted, self.released(charter), charter) {
+        for curb in standing_on(household, wanted, charter.amendments(), charter) {
             if !matches!(curb.change, Change::Limit { .. }) || self.budget.allows(turn) {
                 Message::Amendment(curb.clone()).send(turn, to, Urgency::Payment);
             }
@@ -477,27 +396,10 @@ impl Gossip {
 
     /// From anyone, asked for or not.
     pub fn hear_amendment(&mut self, turn: &mut Turn, amendment: &Amendment) -> Option<Charter> {
-        let charter = match self.withheld_from {
-            Some(first) => self.compare(turn, first, amendment)?,
-            None => accept(turn, amendment).ok()?,
-        };
+        let charter = accept(turn, amendment).ok()?;
         self.misses = 0;
-        self.want_after(turn, self.edition(&charter));
+        self.want_after(turn, charter.edition());
         Some(charter)
-    }
-
-    /// An old disk may withhold an amendment that has gone out since, or whose number has gone to another.
-    fn compare(&mut self, turn: &mut Turn, first: u32, amendment: &Amendment) -> Option<Charter> {
-        let charter = turn.charter;
-        if charter.amendments().get(first as usize - 1) == Some(amendment) {
-            self.withhold_from(turn, (first < charter.edition()).then_some(first + 1));
-            return Some(charter.clone());
-        }
-        if amendment.number == first && charter.was_signed(amendment, turn.verifier) {
-            (self.rival, self.wanted_by) = (Some(amendment.clone()), None);
-            self.sources.clear();
-        }
-        None
     }
 
     /// Returns those that were called just now, with how often each has been.
@@ -517,10 +419,10 @@ impl Gossip {
                 }
                 _ => {}
             }
-            self.want_after(turn, self.edition(turn.charter));
+            self.want_after(turn, turn.charter.edition());
         }
         self.calls.retain(|&peer, call| call.due > now || call.tries < DEVICE_TRIES_MAX || !is_device(peer));
-        let edition = self.edition(turn.charter);
+        let edition = turn.charter.edition();
         for (&peer, call) in self.calls.iter_mut().filter(|(_, call)| call.due <= now) {
             // A peer that is owed an amendment knows that it is behind, and a call would only draw its request again.
             if self.owed.iter().any(|&(asker, _)| asker == peer) {

@@ -1,7 +1,8 @@
 //! The steward's business on the air. What an amendment *means* is in the charter and the ledger. This
 //! crate carries it.
 //!
-//! - A [`Desk`] on the steward's handset signs amendments and notices, asks for reports, and audits.
+//! - A [`Desk`] on the steward's handset has amendments decided by the steward's ward (`run.rs`, `seat.rs`), signs
+//!   them and notices, asks for reports, and audits.
 //! - A [`Crier`] on each relay passes them on, says them once to its handsets, and answers the desk.
 //! - A [`Reader`] on each handset keeps notices, and fetches amendments when it has reason to.
 //! - Relays advertise the [`Head`] of the log, and whoever is behind pulls the rest (`repair/`).
@@ -28,6 +29,8 @@ mod parameters;
 mod reader;
 mod repair;
 mod roll_call;
+mod run;
+mod seat;
 mod tree;
 pub mod vitals;
 mod watchdog;
@@ -37,10 +40,7 @@ pub use board::keep_genuine_notices;
 pub use crier::{Audience, Crier};
 pub use curbs::restore_curbs;
 pub use desk::Desk;
-pub use gossip::{
-    doubt_withheld, drop_rivals, drop_withheld, drop_withheld_rekeying, has_foreign_amendments,
-    keep_amendments, restore,
-};
+pub use gossip::{drop_rivals, has_foreign_amendments, keep_amendments, restore};
 pub use head::Head;
 pub use notice::{NOTICE_BYTES_MAX, NOTICES_MAX, Notice};
 pub use reader::Reader;

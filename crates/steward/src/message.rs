@@ -6,8 +6,9 @@ use alloc::vec::Vec;
 use harrow_base::radio::Purpose;
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::signature::Signature;
-use harrow_charter::stewardship::{Amendment, Curb};
+use harrow_charter::stewardship::Amendment;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
+use harrow_ledger::amending::{Ballot, Proposal, Testimony};
 use harrow_ledger::papers::{Checkpoint, Cut, Record, RecordKey, Reference};
 use harrow_ledger::witness::{NetPosition, Position};
 use harrow_payments::Turn;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::Notice;
 pub use crate::curbs::{Coverage, CurbPage};
 use crate::notice::ShortId;
+pub use crate::run::Run;
 use crate::vitals::{Symptoms, Vitals};
 
 /// The low bits of a serial count the desk's questions. The rest are drawn at its start, and name its session.
@@ -101,6 +103,19 @@ pub enum Message {
     AlarmHeard {
         tag: u32,
     },
+    Circuit(Circuit),
+}
+
+/// One question that goes from seat to seat, and then back to the desk with their votes. The desk pays for one frame and
+/// one ack in place of five. Each vote has its own tag, so a seat can only drop what it is given.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Circuit {
+    pub serial: u64,
+    /// It is left off on the way back.
+    pub question: Option<Question>,
+    /// The seats that are yet to be asked, the next one last, each with the question's tag.
+    pub stops: Vec<(RelayId, u32)>,
+    pub answers: Vec<(RelayId, Answer, u32)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,22 +169,14 @@ pub enum Question {
         since: u32,
         ward: WardId,
     },
-    /// To promise, and to remember that the numbers up to `head` are taken, unless another desk has one past `after`.
-    /// Then to heed these curbs, and to report.
-    Reserve {
-        term: u32,
-        after: u32,
-        head: LogHead,
-        curbs: Option<CurbPage>,
-    },
-    /// To take no more reservations from a desk of an earlier term. Then to report.
+    /// To heed these curbs, and then to report.
+    Curbs(CurbPage),
+    /// To accept nothing more under an earlier ballot, and to testify to the number after this edition.
     Promise {
-        term: u32,
+        ballot: Ballot,
+        edition: u32,
     },
-    /// For a page of the curbs that it holds ahead of its log, past this number.
-    Curbs {
-        after: u32,
-    },
+    Accept(Proposal<Run>),
 }
 
 impl Question {
@@ -180,25 +187,11 @@ impl Question {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// With the furthest that it knows the log to reach, by its own amendments or by a reservation.
-    Report(Report, LogHead, Option<Promise>, Vitals, Coverage, Symptoms),
+    Report(Report, Vitals, Coverage, Symptoms),
     Books(Page),
-    Totals {
-        ward: WardId,
-        name: Reference,
-        page: u32,
-        bytes: Vec<u8>,
-    },
-    Position {
-        member: MemberId,
-        since: u32,
-        ward: WardId,
-        position: NetPosition,
-    },
-    Curbs {
-        after: u32,
-        curbs: Vec<Curb>,
-    },
+    Totals { ward: WardId, name: Reference, page: u32, bytes: Vec<u8> },
+    Position { member: MemberId, since: u32, ward: WardId, position: NetPosition },
+    Vote(Vote),
 }
 
 impl Answer {
@@ -207,12 +200,16 @@ impl Answer {
     }
 }
 
-/// What a seat says to a question that names the desk's term.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Promise {
-    Given,
+/// What a seat says when it is asked to promise or to accept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    /// With any reservation of an earlier release's desk that lies beyond the asker's edition.
+    Promised(Testimony<Run>, Option<LogHead>),
+    Accepted,
     /// It has promised another desk, of this term.
     Outbid(u32),
+    /// It holds this many amendments. One of the two must catch up with the other first.
+    Edition(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

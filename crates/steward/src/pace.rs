@@ -48,6 +48,12 @@ const KEPT_FOR_CURBS: Duration = Duration::from_secs(7);
 /// and the payments may be failing for want of an amendment. The rate is about a third of what it earns at SF7,
 /// and a full bucket at SF10 is less than [`KEPT_FOR_CURBS`].
 const ROUTINE_BYTES: Bucket = Bucket { gap: Duration::from_secs(1), saved_max: 600 };
+/// A decision may go so much further into each of those, so that it never waits behind the spreading of earlier ones.
+const DECISIONS_LEAD: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(200));
+/// A question with its share of a frame, and the ack of its answer.
+pub const QUESTION_BYTES: usize = 50;
+/// The radio gives up an urgent message that it has had no airtime for in this long.
+pub const QUEUE_LIFE: Duration = Duration::from_secs(600);
 /// The time on air of a byte at SF10, with its share of a frame.
 const BYTE_SENT_IN: Duration = Duration::from_millis(10);
 
@@ -84,8 +90,13 @@ impl DevicesShare {
     }
 }
 
-fn has_spare_airtime(turn: &Turn) -> bool {
+pub fn has_spare_airtime(turn: &Turn) -> bool {
     turn.carrier.reserve() >= KEPT_FROM_DEVICES
+}
+
+/// At the slowest rate.
+pub fn time_to_send(bytes: usize) -> Duration {
+    BYTE_SENT_IN * bytes as u32
 }
 
 /// One node's budget for routine changes: spare airtime, or else a small token bucket.
@@ -107,6 +118,12 @@ impl RoutineBudget {
         turn.now >= self.sent_by && (turn.carrier.reserve() >= KEPT_FOR_CURBS || has_tokens)
     }
 
+    pub fn allows_decision(&self, turn: &Turn) -> bool {
+        let (airtime, tokens) = DECISIONS_LEAD;
+        turn.carrier.reserve() + airtime >= KEPT_FOR_CURBS
+            || self.rested.since(turn.now) < ROUTINE_BYTES.span() + tokens
+    }
+
     /// Reports and amendments take turns, or asking who holds an amendment would keep it from being sent.
     pub fn is_amendments_turn(&self) -> bool {
         self.is_awaited && self.has_reported
@@ -114,8 +131,9 @@ impl RoutineBudget {
 
     /// Curbs and spare airtime empty the bucket too, or routine changes would go on to spend the reserve.
     pub fn charge(&mut self, now: Time, bytes: usize) {
-        self.rested = self.rested.clamp(now, now + ROUTINE_BYTES.span()) + ROUTINE_BYTES.gap * bytes as u32;
-        self.sent_by = now + BYTE_SENT_IN * bytes as u32;
+        self.rested = self.rested.clamp(now, now + ROUTINE_BYTES.span() + DECISIONS_LEAD.1)
+            + ROUTINE_BYTES.gap * bytes as u32;
+        self.sent_by = now + time_to_send(bytes);
     }
 
     /// When to try again with what it does not allow now.

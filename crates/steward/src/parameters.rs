@@ -67,3 +67,27 @@ pub(crate) mod audits {
     /// Four months of them, which in a valley of 4,000 take about 10 MB.
     pub const KEPT_MAX: usize = 40;
 }
+
+/// How the desk has amendments decided.
+pub(crate) mod deciding {
+    use harrow_base::Duration;
+    use harrow_payments::Backoff;
+
+    pub const AGAIN: Backoff = Backoff::secs(40, 3600);
+    /// A seat that has been asked so often in vain, which takes about six minutes, is silent.
+    pub const ASKINGS: usize = 4;
+    /// A circuit of five seats is back within this, beside its time on air.
+    pub const CIRCUIT_WAIT: Duration = Duration::from_secs(25);
+    /// The stops of a circuit, and the acks and repeats that it draws from the desk.
+    pub const CIRCUIT_OVERHEAD_BYTES: usize = 100;
+    /// Room for the longest single change, which is a move. It costs the desk and each seat about 0.9 s at SF7.
+    pub const RUN_BYTES_MAX: usize = 450;
+    /// Between the bids of a desk that keeps being outbid. The first is made at once.
+    pub const BID_AGAIN: Backoff = Backoff::secs(30, 1800);
+    /// So that no lie can use up the terms. It is years of starts.
+    pub const TERM_STEP_MAX: u32 = 1 << 12;
+    /// An amendment that some relay in reach holds has come within this long.
+    pub const FETCHING_MAX: Duration = Duration::from_secs(1800);
+    /// So many numbers are given up in one run, whatever a seat claims.
+    pub const LAPSES_MAX: u32 = 1024;
+}

@@ -14,7 +14,7 @@ use rand::Rng;
 use crate::board::Board;
 use crate::check::Check;
 use crate::curbs::heed_early;
-use crate::gossip::{Doubts, Gossip, MARK_LOST};
+use crate::gossip::{Doubts, Gossip};
 use crate::head::HEAD_MEMORY;
 use crate::message::Message;
 use crate::pace::is_idle;
@@ -99,15 +99,6 @@ impl Reader {
             acquainted: BTreeSet::new(),
             board: Board::load(turn, disk)?,
         };
-        if reader.gossip.withheld_from() == Some(MARK_LOST) {
-            // A desk withholds its whole log, until relays are seen to hold it. One that has just handed over may have been the desk.
-            let own = turn.charter.member(member).handset;
-            let may_have_signed = turn.charter.amendments().last().is_some_and(|last| {
-                matches!(last.change, Change::HandOver(_))
-                    || turn.charter.steward().is_some_and(|it| it.handset == own)
-            });
-            reader.gossip.withhold_from(turn, may_have_signed.then_some(1));
-        }
         turn.charter.amendments().iter().for_each(|amendment| reader.note(amendment, turn.charter));
         if start == Start::Restart {
             reader.ask(turn, Duration::ZERO);
@@ -168,11 +159,11 @@ impl Reader {
             Message::Level { edition } => {
                 let Address::Relay(relay) = from else { return None };
                 let is_listed = !turn.charter.relay(relay).is_vacant();
-                self.check.hear_head(self.gossip.edition(turn.charter), relay, edition, is_listed, turn.now);
+                self.check.hear_head(turn.charter.edition(), relay, edition, is_listed, turn.now);
                 None
             }
             Message::Pull(ref pull) => {
-                self.repair.overhear(turn, &self.board, self.gossip.edition(turn.charter), pull);
+                self.repair.overhear(turn, &self.board, turn.charter.edition(), pull);
                 None
             }
             Message::VillageNotices(ref list) => {
@@ -194,6 +185,7 @@ impl Reader {
             | Message::StandIn { .. }
             | Message::StoodIn { .. }
             | Message::Question { .. }
+            | Message::Circuit(_)
             | Message::Ping { .. }
             | Message::Pong { .. }
             | Message::Alarm { .. }
@@ -213,7 +205,7 @@ impl Reader {
     }
 
     pub fn hear_head(&mut self, turn: &mut Turn, relay: RelayId, head: Head, said_at: Time) {
-        let own = self.gossip.edition(turn.charter);
+        let own = turn.charter.edition();
         self.in_touch_since = self.in_touch_since(turn.now).unwrap_or(turn.now);
         self.head_heard_at = turn.now;
         let is_in_touch = head.is_in_touch && !turn.charter.relay(relay).is_vacant();
@@ -235,21 +227,6 @@ impl Reader {
             self.asked_seats.insert(seat);
             self.gossip.call(Address::Relay(seat), turn.now);
         }
-    }
-
-    /// Whether the amendment must not leave this handset yet, by radio or by hand. See `desk/reports.rs`.
-    pub fn withholds(&self, number: u32) -> bool {
-        self.gossip.withheld_from().is_some_and(|first| first <= number)
-    }
-
-    /// Whether another desk has used the number of an amendment that is withheld here.
-    pub fn is_overtaken(&self) -> bool {
-        self.gossip.is_overtaken()
-    }
-
-    /// Takes back all that is withheld, if it is overtaken. The node must then start again from its disk.
-    pub fn give_way(&mut self, turn: &mut Turn) {
-        self.gossip.give_way(turn);
     }
 
     /// Oldest first.
@@ -308,7 +285,7 @@ impl Reader {
 
     /// A payment waits for the check. If it `spares_relays`, it gets by on heads and broadcasts for as long as it can.
     pub fn press_check(&mut self, turn: &mut Turn, spares_relays: bool) {
-        let own = self.gossip.edition(turn.charter);
+        let own = turn.charter.edition();
         if spares_relays && !self.check.is_overdue(turn.now, own) {
             self.repair.hurry(turn, own);
             if self.check.wants_prompt(turn.now) {
@@ -374,7 +351,7 @@ impl Reader {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        let own = self.gossip.edition(turn.charter);
+        let own = turn.charter.edition();
         self.repair.handle_timeout(turn, &self.board, own);
         if !self.check.is_open(turn.charter.edition()) {
             core::mem::take(&mut self.asked_seats)

@@ -57,7 +57,7 @@ pub enum Change {
         member: MemberId,
         membership: Membership,
     },
-    /// The only change that another than the steward can sign: the deputy, if it is to themselves.
+    /// The deputy can sign it too, if it is to themselves.
     HandOver(Successor),
     /// Names the deputy, or dismisses them.
     Deputy(Option<Successor>),
@@ -72,6 +72,8 @@ pub enum Change {
         from: MemberId,
         to: MemberId,
     },
+    /// Changes nothing. It fills the number of an amendment that was lost with a desk, so the deputy can sign it too.
+    Lapse,
 }
 
 impl Change {
@@ -219,22 +221,23 @@ impl Charter {
         let handovers = earlier.filter(|it| matches!(it.change, Change::HandOver(_))).count();
         let key = self.turnover.former.get(handovers).or(self.steward().map(|it| &it.key));
         key.is_some_and(|key| key.signing.has_signed(message(*number, change, self), signature, verifier))
-            || self.is_takeover(amendment, verifier)
+            || self.is_deputys(amendment, verifier)
     }
 
-    /// Whether it is a handover to the deputy of the time, who has signed it.
-    fn is_takeover(
+    /// Whether the deputy of the time has signed it, and may: it is a handover to them, or a lapse.
+    fn is_deputys(
         &self,
         Amendment { number, change, signature }: &Amendment,
         verifier: &dyn Verifier,
     ) -> bool {
-        let Change::HandOver(to) = change else { return false };
         let log = self.amendments();
-        deputy_after(&log[..log.partition_point(|it| it.number < *number)]) == Some(to)
-            && to
-                .card
-                .key()
-                .is_some_and(|it| it.signing.has_signed(message(*number, change, self), signature, verifier))
+        let may_sign = |deputy: &&Successor| match change {
+            Change::HandOver(to) => to == *deputy,
+            _ => *change == Change::Lapse,
+        };
+        let deputy = deputy_after(&log[..log.partition_point(|it| it.number < *number)]).filter(may_sign);
+        let key = deputy.and_then(|it| it.card.key());
+        key.is_some_and(|it| it.signing.has_signed(message(*number, change, self), signature, verifier))
     }
 
     /// The charter with one more amendment.
@@ -242,7 +245,7 @@ impl Charter {
         let Amendment { number, change, signature } = amendment;
         let is_next = *number == self.edition() + 1
             && (self.is_stewards(message(*number, change, self), signature, verifier)
-                || self.is_takeover(amendment, verifier));
+                || self.is_deputys(amendment, verifier));
         demand(is_next, AmendmentError::NotNext)?;
         let mut charter = self.clone();
         charter.change(*number, change, verifier)?;
@@ -286,6 +289,7 @@ impl Charter {
                 demand(self.named(name).is_none_or(|holder| holder == member), NameTaken)?;
                 self.members.at_mut(member.index()).name = name.clone();
             }
+            Change::Lapse => {}
             Change::Reassign { from, to } => self.reassign(number, from, to)?,
             Change::Limit { member, limit } => {
                 demand(self.is_member(member), Unknown)?;

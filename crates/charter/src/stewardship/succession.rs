@@ -78,6 +78,11 @@ impl Charter {
         self.deputy_member().and(deputy_after(self.amendments()))
     }
 
+    /// The one whom the log names, even if they [may no longer act](Self::is_deputy_in_doubt).
+    pub fn named_deputy(&self) -> Option<&Successor> {
+        deputy_after(self.amendments())
+    }
+
     /// Who the [`deputy`](Self::deputy) is.
     pub fn deputy_member(&self) -> Option<MemberId> {
         let log = self.amendments();

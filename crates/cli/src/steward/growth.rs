@@ -1,8 +1,9 @@
 //! The steward's commands that change the exchange's size, or who keeps it.
 
 use anyhow::{Result, ensure};
+use harrow_daemon::api::steward::forms::Named;
 use harrow_daemon::api::steward::growth::{Leave, Lodger, Roof, Room};
-use harrow_daemon::api::steward::succession::{Appointment, Heir, Offer, Standing};
+use harrow_daemon::api::steward::succession::{Appointment, Offer, Standing};
 use harrow_daemon::money;
 
 use super::wording;
@@ -111,7 +112,7 @@ pub async fn work(command: Command) -> Result<()> {
 async fn appoint(path: &str, name: &str, slip: String, desk: &Handset) -> Result<()> {
     let offer = Offer { slip };
     let appoint = async |visit: &harrow_daemon::Visit| {
-        let Heir { member } = visit.post("/v1/steward/successor", &offer).await?;
+        let Named { member } = visit.post("/v1/steward/successor", &offer).await?;
         ensure!(member == name, "that slip is from the handset of {member:?}: get one from {name:?}");
         Ok(visit.post(path, &offer).await?)
     };

@@ -16,7 +16,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use harrow_charter::Charter;
 use harrow_daemon::api::steward::forms::{
-    Admission, Audit, Freeze, NewKey, NewLimit, NewName, NewNotice, Reassignment, Relay, Replacement,
+    Admission, Audit, Freeze, NewKey, NewLimit, NewName, NewNotice, Proceeding, Reassignment, Relay,
+    Replacement,
 };
 use harrow_daemon::api::steward::readiness::{Readiness, Verdict};
 use harrow_daemon::{ClientError, FileError, Visit, money};
@@ -31,8 +32,8 @@ const RECORDS: &str = "/v1/steward/records";
 const JOURNAL: &str = "/v1/steward/journal";
 const A_JOURNAL: &str = "a journal of this exchange";
 const AUDIT_LOOK_GAP: Duration = Duration::from_secs(1);
-/// The status of a refusal to give out an amendment whose number is not reserved yet, and how long to bear with it.
-const WITHHELD: u16 = 409;
+/// The status of a refusal to give out an amendment that is not decided yet, and how long to bear with it.
+const UNDECIDED: u16 = 409;
 const CHARTER_WAIT: Duration = Duration::from_secs(600);
 
 /// Work the steward's desk, on their running handset
@@ -87,6 +88,9 @@ enum Command {
     Move {
         /// What `harrow keys move` printed for the member
         proof: String,
+        /// Refuse the slip unless it is this member's
+        #[arg(long, value_name = "NAME")]
+        member: Option<String>,
         #[command(flatten)]
         desk: Handset,
     },
@@ -109,17 +113,24 @@ enum Command {
         #[command(flatten)]
         desk: Handset,
     },
-    /// Sign and send without the relays' word that an amendment's number is free
+    /// Go on with four relays of the steward's ward, to replace three that are dead
     ///
-    /// It is for when four relays of one ward are dead for good, or when the last amendment was lost together with the
-    /// old handset. First check that `harrow steward log` has every change that you made. If one is missing, and some
-    /// relay or handset that is out of reach still has it, the charter forks, and those nodes must be wiped.
-    ///
-    /// It holds until four relays of a ward have taken a new amendment, or the handset starts again.
+    /// It holds until five of them have noted a change again, or the handset restarts. If the three are dead for good,
+    /// the charter cannot fork. If they are only cut off, it can fork only if another desk is at work and either one of
+    /// the ward's relays is faulty, or that desk was told to proceed too.
     ///
     /// It also lets one more relay of a ward be replaced while the last new one cannot catch up, because too many of
     /// the others are dead.
-    Proceed(Handset),
+    Proceed {
+        /// Go on with however few answer, and give up the admissions and limits that were lost with an earlier desk
+        ///
+        /// Nothing then checks your word. If the silent relays are only cut off, or a charter's file or a newcomer's
+        /// handset still has what was given up, the charter can fork, and those nodes must be wiped.
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        desk: Handset,
+    },
     /// List the amendments, how far each has got, and the vacancies
     Log(Handset),
     /// List the members, with their limits
@@ -177,10 +188,10 @@ enum Command {
         number: Option<u32>,
         /// List only this day and later ones, as in 2027-01-01. Journals of dates that do not overlap add up
         #[arg(long, value_name = "DATE", requires = "journal")]
-        from: Option<String>,
+        first_day: Option<String>,
         /// List only this day and earlier ones
         #[arg(long, value_name = "DATE", requires = "journal")]
-        to: Option<String>,
+        last_day: Option<String>,
         #[command(flatten)]
         desk: Handset,
     },
@@ -195,7 +206,7 @@ enum Command {
     },
     /// Save today's charter, for a new handset or relay. It holds the network's key: keep it among members
     ///
-    /// After an amendment it waits until four relays of a ward have noted that.
+    /// After an amendment it waits until five relays of the steward's ward have noted that.
     Charter {
         file: PathBuf,
         #[command(flatten)]
@@ -226,8 +237,8 @@ async fn work(command: Command) -> Result<()> {
         Command::Freeze { name, undo, desk } => {
             desk.post("/v1/steward/freeze", &Freeze { member: name, frozen: !undo }, wording::entry).await
         }
-        Command::Move { proof, desk } => {
-            desk.post("/v1/steward/move", &NewKey { proof }, wording::entry).await
+        Command::Move { proof, member, desk } => {
+            desk.post("/v1/steward/move", &NewKey { proof, member }, wording::entry).await
         }
         Command::Replace { relay, card, desk } => {
             desk.post("/v1/steward/replace", &Replacement { relay, card }, wording::entry).await
@@ -236,7 +247,9 @@ async fn work(command: Command) -> Result<()> {
         Command::Notice { body, village, desk } => {
             desk.post("/v1/steward/notice", &NewNotice { village, body }, wording::notice_sent).await
         }
-        Command::Proceed(desk) => desk.post("/v1/steward/proceed", &(), wording::overview).await,
+        Command::Proceed { force, desk } => {
+            desk.post("/v1/steward/proceed", &Proceeding { force }, wording::overview).await
+        }
         Command::Log(desk) => desk.get("/v1/steward", wording::overview).await,
         Command::Rename { name, new_name, desk } => {
             desk.post("/v1/steward/rename", &NewName { member: name, name: new_name }, wording::entry).await
@@ -245,10 +258,14 @@ async fn work(command: Command) -> Result<()> {
             desk.post("/v1/steward/opening", &Reassignment { listed, member: name }, wording::entry).await
         }
         Command::Audits { journal: None, desk, .. } => desk.list("/v1/steward/audits", wording::kept).await,
-        Command::Audits { journal: Some(file), number, from, to, desk } => {
+        Command::Audits { journal: Some(file), number, first_day, last_day, desk } => {
             let path = with_query(
                 JOURNAL,
-                [("number", number.map(|it| it.to_string())), ("from", from), ("to", to)],
+                [
+                    ("number", number.map(|it| it.to_string())),
+                    ("first_day", first_day),
+                    ("last_day", last_day),
+                ],
             );
             desk.visit(async |visit| export(visit, &path, &file, A_JOURNAL).await).await?;
             report_saved(&desk, &file)
@@ -314,8 +331,8 @@ async fn charter(visit: &Visit) -> Result<Vec<u8>, ClientError> {
     let began = Instant::now();
     loop {
         match visit.download("/v1/charter").await {
-            Err(ClientError::Refused { status: WITHHELD, .. }) if began.elapsed() < CHARTER_WAIT => {
-                output::warn("waiting for four relays to note the last amendment")
+            Err(ClientError::Refused { status: UNDECIDED, .. }) if began.elapsed() < CHARTER_WAIT => {
+                output::warn("waiting for five relays to note the last amendment")
             }
             answer => return answer.map(Vec::from),
         }

@@ -41,12 +41,18 @@ pub fn notice_sent(_: &Overview) -> String {
 }
 
 pub fn overview(
-    Overview { exchange, amendments, vacancies, room_left, spare_relays, .. }: &Overview,
+    Overview { exchange, amendments, vacancies, room_left, spare_relays, missing, dropped, .. }: &Overview,
 ) -> String {
     let vacancies: Vec<_> = vacancies.iter().map(|(spot, count)| format!("{count} at {spot}")).collect();
     let vacancies = if vacancies.is_empty() { "none".into() } else { vacancies.join(", ") };
+    let missing = missing.map_or(String::new(), |[first, last]| {
+        format!("\nwaiting for amendments {first} to {last} of an earlier desk: give this handset a charter that has them")
+    });
+    let dropped = dropped.map_or(String::new(), |[first, last]| {
+        format!("\nCHANGES {first} TO {last} WERE DROPPED, since another desk was at work: make again any that the log lacks")
+    });
     format!(
-        "{exchange}\n{}\nvacancies: {vacancies}\nnumbers are left for {room_left} more vacancies and {spare_relays} more relays",
+        "{exchange}\n{}{missing}{dropped}\nvacancies: {vacancies}\nnumbers are left for {room_left} more vacancies and {spare_relays} more relays",
         lines(amendments, entry)
     )
 }

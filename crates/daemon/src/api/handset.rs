@@ -141,7 +141,6 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
         Err(error) => return Err(Problem::invalid(format!("sale: {error}: copy it from the till again"))),
     };
     let purchase = Purchase { payer, payee, amount, note: form.note, paid_for };
-    steward::await_admission(&caller, payee).await?;
     let check = move |turn: &Turn<Handset>| {
         if form.start.is_some_and(|start| start != turn.start) && payment(turn.node, id).is_none() {
             return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
@@ -149,11 +148,10 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
         if let Some(retired) = retired_key(turn, payer).filter(|_| payment(turn.node, id).is_none()) {
             return Err(Problem::invalid(format!("payer: {retired}")));
         }
-        steward::check_still_named(turn.node, "payee", &form.payee, payee)
+        Ok(())
     };
     let novelty = if form.start.is_some() { Novelty::New } else { Novelty::MayBeRepeat };
-    let first_check = check.clone();
-    caller.handle.ask(move |turn| first_check(&turn)).await??;
+    caller.handle.ask(move |turn| check(&turn)).await??;
     let unkeyed = caller.unkeyed.add(id, &purchase, novelty);
     let terms = steward::await_terms(&caller, id, &purchase).await?;
     let ask = move |turn: Turn<Handset>| {

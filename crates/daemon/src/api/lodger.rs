@@ -18,7 +18,7 @@ use super::blank::{CHARTER_BYTES_MAX, Claim};
 use super::code::code;
 use super::forms::Code;
 use super::locks::{pin_problem, read_words};
-use super::steward::await_release;
+use super::steward::await_decision;
 use super::{Household, Problem, Reply};
 use crate::folder::fork;
 use crate::{entropy, hold, words};
@@ -65,7 +65,10 @@ async fn enter(
     form: Result<Json<Claim>, JsonRejection>,
 ) -> Reply<Lodged> {
     let Json(Claim { words, new_pin }) = form?;
-    let (words, charter) = (read_words(&words)?, home.handle.ask(|turn| turn.node.charter().clone()).await?);
+    let (words, draft) =
+        (read_words(&words)?, home.handle.ask(|turn| turn.node.draft_charter().clone()).await?);
+    let holder = words::holder(&words, &draft).map(|(member, _)| member);
+    let charter = await_decision(&home.handle, move |it| holder.is_some() && it.keyed() == holder).await?;
     let Some((member, seed)) = words::holder(&words, &charter) else {
         home.handle.ask(|turn| turn.node.refresh_charter(turn.now)).await?;
         return Err(Problem::invalid(
@@ -82,13 +85,8 @@ async fn enter(
     }
     home.pins().set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
     if !home.folder.keys()?.seeds().any(|own| own == seed) {
-        // What is in the file cannot be taken back. Later amendments stay out of it, since a desk whose own key is
-        // retired needs this one to pass them on.
-        let log = charter.amendments();
-        let log = &log[..log.iter().rposition(|it| it.change.keyed() == Some(member)).map_or(0, |at| at + 1)];
-        await_release(&home.handle, log).await?;
         let filed = home.folder.charter()?;
-        let mut news = log.iter().skip(filed.edition() as usize);
+        let mut news = charter.amendments().iter().skip(filed.edition() as usize);
         let listed =
             news.try_fold(filed, |filed, it| filed.amended(it, &Pairings)).map_err(anyhow::Error::msg)?;
         // The charter goes first, so that a power cut leaves no key in the folder that it does not list.

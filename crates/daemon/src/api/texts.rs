@@ -15,7 +15,7 @@ use harrow_node::{Handset, Heading, OutboxEntry, Request, RequestError, Text, Te
 use serde::{Deserialize, Serialize};
 
 use super::handset::taken;
-use super::steward::{await_admission, check_still_named};
+use super::steward::await_name;
 use super::{Caller, Household, Problem, Reply, forms};
 use crate::driver::Turn;
 
@@ -57,10 +57,9 @@ pub struct Moved {
 async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>) -> Reply<forms::Outgoing> {
     let Json(form) = form?;
     let (id, sender) = (RequestId(form.id), caller.own("sender", form.sender.as_deref())?);
+    await_name(&caller, "recipient", &form.recipient).await?;
     let text = Text { sender, recipient: caller.anyone("recipient", &form.recipient)?, body: form.body };
-    await_admission(&caller, text.recipient).await?;
     let ask = move |turn: Turn<Handset>| {
-        check_still_named(turn.node, "recipient", &form.recipient, text.recipient)?;
         if form.start.is_some_and(|start| start != turn.start) && turn.node.written(id, &text).is_none() {
             return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
         }
@@ -117,8 +116,7 @@ pub(super) fn key_in_text(
     if made == Err(TextError::StoodDown.into()) {
         return Err(Problem(StatusCode::CONFLICT, TextError::StoodDown.to_string()));
     }
-    let field = if made == Err(RequestError::AdmissionWithheld) { "recipient" } else { "body" };
-    made.map_err(|error| Problem::invalid(format!("{field}: {error}")))?;
+    made.map_err(|error| Problem::invalid(format!("body: {error}")))?;
     turn.node.written(id, &text).ok_or_else(|| taken(id))
 }
 

@@ -4,6 +4,7 @@ mod leavers;
 mod merges;
 mod orders;
 mod periods;
+mod queue;
 mod requests;
 mod text_tenures;
 mod titles;
@@ -20,4 +21,5 @@ pub const REWRITES: &[Rewrite] = &[
     verdicts::save,
     titles::give_titles,
     periods::open_books,
+    queue::queue_withheld,
 ];

@@ -45,7 +45,11 @@ const HANDSET: Table = &[
     (StewardsPin, "GET", "steward/readiness steward/audit steward/audits steward/journal succession"),
     (StewardsPin, "GET", "steward/records"),
     (StewardsPin, "POST", "steward/admit steward/import steward/welcome steward/limit steward/freeze"),
-    (StewardsPin, "POST", "steward/move steward/replace steward/proceed steward/notice steward/relays"),
+    (
+        StewardsPin,
+        "POST",
+        "steward/mover steward/move steward/replace steward/proceed steward/notice steward/relays",
+    ),
     (StewardsPin, "POST", "steward/audit steward/rename steward/opening steward/room steward/join"),
     (StewardsPin, "POST", "steward/add-relay steward/leave steward/successor steward/hand-over"),
     (StewardsPin, "POST", "steward/deputy steward/records succession succession/take-over"),

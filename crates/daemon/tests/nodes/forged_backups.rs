@@ -8,8 +8,7 @@ use harrow_daemon::backup;
 use serde_json::{Value, json};
 
 use crate::support::{
-    AMENDMENTS, WITHHELD, freeze, get, planted_by_ann, rows_of, sealed_by_ann, shared_with_ann, steward,
-    unpack,
+    AMENDMENTS, freeze, get, planted_by_ann, rows_of, sealed_by_ann, shared_with_ann, steward, unpack,
 };
 
 /// Each member's count of takings and sales.
@@ -67,14 +66,14 @@ async fn a_made_up_backup_plants_nothing_in_a_housemates_wallet_or_desk_and_no_n
     assert_eq!(planted_by_ann(forged, &ann, &ada, &charter).await, Disk::new());
 }
 
-/// The marks say that amendments may not leave, and that a request which Ada has yet to make was overtaken.
+/// The rows say that a change waits in the desk, and that a request which Ada has yet to make was overtaken.
 #[tokio::test]
 async fn a_made_up_backup_plants_no_mark_on_amendments_or_on_a_request_to_come() {
     let valley = unpack("1");
     let (ada, ann, charter, _) = shared_with_ann(&valley, &[]).await;
     let mut forged = Writes::default();
     AMENDMENTS.put(&mut forged, &9, &freeze(&charter));
-    WITHHELD.put(&mut forged, &(), &1);
+    harrow_steward::desk::QUEUE.put(&mut forged, &(charter.edition() + 1), &freeze(&charter));
     Table::new(0x2b).put(&mut forged, &71_u64, &());
     assert_eq!(planted_by_ann(forged, &ann, &ada, &charter).await, Disk::new());
 }

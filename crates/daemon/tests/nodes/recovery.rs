@@ -14,8 +14,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::support::{
-    AMENDMENTS, WITHHELD, blank_payee, claim, folder, freeze, get, join, join_household, planted_by_ann,
-    proceed, sealed_by_ann, steward, unlock, unpack, with_steward,
+    AMENDMENTS, blank_payee, claim, folder, freeze, get, join, join_household, planted_by_ann, proceed,
+    sealed_by_ann, steward, unlock, unpack, with_steward,
 };
 
 /// Ann is of another household than the payee, and then of the same.
@@ -113,7 +113,7 @@ async fn a_housemate_who_is_recovered_first_plants_nothing_in_the_desk_by_a_back
     let (client, ann, charter) = desk_recovered_by_ann(&valley, "Ada").await;
     let mut forged = Writes::default();
     AMENDMENTS.put(&mut forged, &9, &freeze(&charter));
-    WITHHELD.put(&mut forged, &(), &1);
+    harrow_steward::desk::QUEUE.put(&mut forged, &(charter.edition() + 1), &freeze(&charter));
     Table::new(0x79).put(&mut forged, &(), &u32::MAX);
     assert_eq!(planted_by_ann(forged, &ann, &client, &charter).await, Disk::new());
 }

@@ -25,9 +25,6 @@ pub const LOG_TABLE: u8 = 0x10;
 
 pub const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
 
-/// The first amendment that a desk withholds.
-pub const WITHHELD: Table<(), u32> = Table::new(0x77);
-
 /// An archive in `formats/`, whose name begins with the number of its format.
 pub fn unpack(name: &str) -> TempDir {
     let scratch = tempfile::tempdir().unwrap();
@@ -69,7 +66,7 @@ pub fn hurried(folder: Folder) -> Folder {
 
 pub async fn proceed(desk: &Visit) -> Result<Value, ClientError> {
     loop {
-        match desk.post("/v1/steward/proceed", &()).await {
+        match desk.post("/v1/steward/proceed", &json!({ "force": true })).await {
             Err(ClientError::Refused { status: 409, .. }) => {
                 tokio::time::sleep(Duration::from_millis(10)).await
             }

@@ -1,36 +1,49 @@
-//! Amendments that a desk has signed and not yet let out.
+//! Changes that wait in a desk's queue.
 
 use std::fs;
 use std::time::Duration;
 
-use harrow_base::disk::{Disk, Writes};
+use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::keys::{Secret, Words};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Move, Slip, Successor};
 use harrow_charter::{Amount, Charter, HandsetId, MemberId};
+use harrow_daemon::format::{STEPS, upgrade};
 use harrow_daemon::{Client, Store, backup, run_handset, run_relay, words, write_charter};
-use harrow_node::{Handset, Node};
+use harrow_steward::desk::QUEUE;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::support::{
-    AMENDMENTS, WITHHELD, claim, folder, freeze, hurried, join, proceed, rows_of, shared_with_ann, start,
-    steward, unpack, with_steward,
+    AMENDMENTS, claim, folder, freeze, hurried, join, proceed, rows_of, shared_with_ann, start, steward,
+    unpack, with_steward,
 };
 
-/// A desk that withholds Ann's admission, and the charter as it was before that.
-async fn desk_that_withholds(valley: &TempDir, admit: fn(&Charter, &str) -> Amendment) -> (Client, Charter) {
-    let (charter, folder, mut writes) = (with_steward(valley), folder(valley, "payer"), Writes::default());
+/// A desk whose release 0.5.0 withheld Ann's admission, and the charter as it was before that.
+async fn desk_that_waits(valley: &TempDir, admit: fn(&Charter, &str) -> Amendment) -> (Client, Charter) {
+    let (charter, folder, mut rows) = (with_steward(valley), folder(valley, "payer"), Disk::new());
     folder.set_steward_key(&[100; 32]).unwrap();
-    AMENDMENTS.put(&mut writes, &1, &admit(&charter, "Ann"));
-    WITHHELD.put(&mut writes, &(), &1);
-    Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
+    AMENDMENTS.insert(&mut rows, &1, &admit(&charter, "Ann"));
+    Table::<(), u32>::new(0x77).insert(&mut rows, &(), &1);
+    let rows = upgrade(rows, 15, STEPS).unwrap().into_iter().map(|(key, row)| (key, Some(row)));
+    Store::open(&folder.database()).unwrap().keep(&Writes(rows.collect())).unwrap();
     (start(hurried(folder), run_handset).await, charter)
 }
 
-/// Ann's admission and then her limit were withheld. Her number has since gone to Joe, on a disk or in a charter's file.
 #[tokio::test]
-async fn an_amendment_that_was_withheld_does_not_follow_one_that_has_taken_its_predecessors_number() {
+async fn an_amendment_that_the_last_release_withheld_waits_in_the_queue_and_is_the_same_once_it_is_decided() {
+    let valley = unpack("1");
+    let (client, charter) = desk_that_waits(&valley, join).await;
+    let waiting = &client.get::<Value>("/v1/steward").await.unwrap()["amendments"][0]["waiting"];
+    assert!(waiting.as_str().unwrap().contains("cannot leave the desk"), "{waiting}");
+    proceed(&client.visit()).await.unwrap();
+    let file = client.visit().download("/v1/charter").await.unwrap();
+    assert_eq!(Charter::from_file(&file).unwrap().amendments(), [join(&charter, "Ann")]);
+}
+
+/// Ann's admission and then her limit are on an old disk. Her number has since gone to Joe, on a disk or in a charter's file.
+#[tokio::test]
+async fn an_amendment_does_not_follow_one_that_has_taken_its_predecessors_number() {
     let valley = unpack("1");
     let charter = with_steward(&valley);
     let [ann, joe] = ["Ann", "Joe"].map(|name| join(&charter, name));
@@ -42,55 +55,37 @@ async fn an_amendment_that_was_withheld_does_not_follow_one_that_has_taken_its_p
     let mut writes = Writes::default();
     AMENDMENTS.put(&mut writes, &1, &ann);
     AMENDMENTS.put(&mut writes, &2, &Amendment::sign(limit, &steward(), &withheld));
-    WITHHELD.put(&mut writes, &(), &1);
     writes.clone().apply_to(&mut old);
-    let log =
-        |rows: &Disk| (AMENDMENTS.load::<Vec<_>>(rows).unwrap(), WITHHELD.load::<Vec<_>>(rows).unwrap());
+    let log = |rows: &Disk| AMENDMENTS.load::<Vec<_>>(rows).unwrap();
 
     harrow_node::rows::add_backup(&mut disk, old, true).unwrap();
-    assert_eq!(log(&disk), (vec![(1, joe.clone())], vec![]));
+    assert_eq!(log(&disk), [(1, joe.clone())]);
 
     write_charter(&valley.path().join("charter.bin"), &today).unwrap();
     let [handset, relay] = ["payer", "relay"].map(|name| folder(&valley, name));
     for folder in [&handset, &relay] {
         Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
     }
-    assert_eq!(log(&rows_of(&start(handset, run_handset).await.0)), (vec![(1, joe)], vec![]));
-    assert_eq!(log(&rows_of(&start(relay, run_relay).await.0)), (vec![], vec![]));
+    assert_eq!(log(&rows_of(&start(handset, run_handset).await.0)), [(1, joe)]);
+    assert_eq!(log(&rows_of(&start(relay, run_relay).await.0)), []);
 }
 
-/// A ruined page took the first amendment. The second was withheld, and must not follow whichever is signed in its place.
+/// A ruined page took the first amendment. The second was waiting, and must not follow whichever is signed in its place.
 #[tokio::test]
 async fn nor_does_one_that_a_repair_has_left_beyond_a_gap() {
     let valley = unpack("1");
     let charter = with_steward(&valley);
     let charter = charter.amended(&join(&charter, "Ann"), &Pairings).unwrap();
     let (desk, mut writes) = (folder(&valley, "payer"), Writes::default());
+    desk.set_steward_key(&[100; 32]).unwrap();
     AMENDMENTS.put(&mut writes, &2, &freeze(&charter));
-    WITHHELD.put(&mut writes, &(), &1);
+    QUEUE.put(&mut writes, &2, &freeze(&charter));
     Store::open(&desk.database()).unwrap().keep(&writes).unwrap();
     let rows = rows_of(&start(desk, run_handset).await.0);
-    assert!(!rows.keys().any(|key| [AMENDMENTS.prefix, WITHHELD.prefix].contains(&key[0])));
+    assert!(!rows.keys().any(|key| [AMENDMENTS.prefix, QUEUE.prefix].contains(&key[0])));
 }
 
-/// The amendment may never have left, and a second desk may have used its number. Bruno's handset has signed nothing.
-#[tokio::test]
-async fn a_desk_whose_repair_may_have_lost_the_mark_withholds_its_whole_log() {
-    let valley = unpack("1");
-    let charter = with_steward(&valley);
-    for (name, marks) in [("payer", vec![((), 1)]), ("payee", vec![])] {
-        let (folder, mut writes, mut rows) = (folder(&valley, name), Writes::default(), Disk::new());
-        AMENDMENTS.put(&mut writes, &1, &freeze(&charter));
-        writes.apply_to(&mut rows);
-        let rows = Handset::salvage(rows, &[WITHHELD.prefix].into(), true);
-        let writes = Writes(rows.into_iter().map(|(key, row)| (key, Some(row))).collect());
-        Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
-        let rows = rows_of(&start(folder, run_handset).await.0);
-        assert_eq!(WITHHELD.load::<Vec<_>>(&rows).unwrap(), marks);
-    }
-}
-
-/// Ann's admission is taken back, and her number goes to Joe. A request that is later than this is turned away too.
+/// Ann's admission is dropped, and her number goes to Joe. A request that is later than this is turned away too.
 async fn displace(client: &Client, charter: &Charter) {
     tokio::time::sleep(Duration::from_millis(550)).await;
     let file = charter.amended(&join(charter, "Joe"), &Pairings).unwrap().to_file();
@@ -99,9 +94,9 @@ async fn displace(client: &Client, charter: &Charter) {
 }
 
 #[tokio::test]
-async fn no_file_or_lodger_that_waits_for_an_amendment_carries_it_off_once_it_is_taken_back() {
+async fn no_file_or_lodger_that_waits_for_an_amendment_carries_it_off_once_it_is_dropped() {
     let valley = unpack("1");
-    let (client, charter) = desk_that_withholds(&valley, join).await;
+    let (client, charter) = desk_that_waits(&valley, join).await;
     let (visit, claim) = (client.visit(), json!({ "words": words::of(&Words([7; 32])), "new_pin": "2580" }));
     let (file, lodged, ()) = tokio::join!(
         visit.download("/v1/charter"),
@@ -122,7 +117,7 @@ async fn nor_does_a_welcome_code() {
         let (name, application) = (name.into(), Words([7; 32]).apply());
         Amendment::sign(Change::Admit { member, name, limit: Amount::ZERO, application }, &steward(), charter)
     };
-    let (client, charter) = desk_that_withholds(&valley, admit).await;
+    let (client, charter) = desk_that_waits(&valley, admit).await;
     let shown = json!({ "application": Words([7; 32]).apply().to_slip(), "edition": 0 });
     let welcome = || client.post::<Value>("/v1/steward/welcome", &shown);
     let (waited, ()) = tokio::join!(welcome(), displace(&client, &charter));
@@ -132,15 +127,14 @@ async fn nor_does_a_welcome_code() {
 
 /// Relays take nothing under the retired key, so the freeze can leave only once the words are in.
 #[tokio::test]
-async fn a_desk_takes_a_moved_members_words_though_it_withholds_a_later_amendment() {
+async fn a_desk_takes_a_moved_members_words_though_a_later_change_waits() {
     let valley = unpack("1");
     let (ada, _, charter, _) = shared_with_ann(&valley, &[]).await;
     let moved = Move::sign(charter.named("Ann").unwrap(), 1, &Words([7; 32]), &charter);
     let moved = Amendment::sign(Change::Move(moved), &steward(), &charter);
     let (charter, mut writes) = (charter.amended(&moved, &Pairings).unwrap(), Writes::default());
     AMENDMENTS.put(&mut writes, &2, &moved);
-    AMENDMENTS.put(&mut writes, &3, &freeze(&charter));
-    WITHHELD.put(&mut writes, &(), &3);
+    QUEUE.put(&mut writes, &3, &freeze(&charter));
     let desk = folder(&valley, "payee");
     desk.recover(&ada.0.keys().unwrap()).unwrap();
     desk.set_steward_key(&[100; 32]).unwrap();
@@ -151,14 +145,13 @@ async fn a_desk_takes_a_moved_members_words_though_it_withholds_a_later_amendmen
     desk.post::<Value>("/v1/household/words", &claim(7)).await.unwrap();
     assert_eq!(desk.0.charter().unwrap().amendments(), charter.amendments());
     let rows = rows_of(&desk.0);
-    assert_eq!(AMENDMENTS.load::<Vec<_>>(&rows).unwrap().len(), 3);
-    assert_eq!(WITHHELD.load::<Vec<_>>(&rows).unwrap(), [((), 3)]);
+    assert_eq!(QUEUE.load::<Vec<_>>(&rows).unwrap(), [(3, freeze(&charter))]);
 }
 
 #[tokio::test]
 async fn a_payment_and_a_text_that_wait_for_an_admission_do_not_go_to_whoever_takes_its_place() {
     let valley = unpack("1");
-    let (client, charter) = desk_that_withholds(&valley, join).await;
+    let (client, charter) = desk_that_waits(&valley, join).await;
     let (payment, text) = (
         json!({ "id": 71, "payee": "Ann", "amount": 1 }),
         json!({ "id": 72, "recipient": "Ann", "body": "Hi" }),
@@ -173,16 +166,15 @@ async fn a_payment_and_a_text_that_wait_for_an_admission_do_not_go_to_whoever_ta
 
 /// The new key was only on the handset that is lost. A handover to another handset loses no key.
 #[tokio::test]
-async fn a_backup_does_not_bring_back_a_withheld_change_of_the_stewards_own_key() {
+async fn a_backup_does_not_bring_back_an_undecided_change_of_the_stewards_own_key() {
     for (handset, kept) in [(0, 1), (1, 2)] {
         let valley = unpack("1");
         let (charter, desk, mut writes) =
             (with_steward(&valley), folder(&valley, "payer"), Writes::default());
         let frozen = charter.amended(&freeze(&charter), &Pairings).unwrap();
         let heir = Successor::sign(HandsetId(handset), &Secret::from_seed(&[101; 32]), &frozen);
-        AMENDMENTS.put(&mut writes, &1, &freeze(&charter));
-        AMENDMENTS.put(&mut writes, &2, &Amendment::sign(Change::HandOver(heir), &steward(), &frozen));
-        WITHHELD.put(&mut writes, &(), &1);
+        QUEUE.put(&mut writes, &1, &freeze(&charter));
+        QUEUE.put(&mut writes, &2, &Amendment::sign(Change::HandOver(heir), &steward(), &frozen));
         let (mut rows, seed) = (Disk::new(), desk.keys().unwrap().seeds().next().unwrap());
         writes.apply_to(&mut rows);
         let file = backup::seal(&rows, charter.id, &[(MemberId(0), seed)].into()).unwrap();
@@ -190,8 +182,7 @@ async fn a_backup_does_not_bring_back_a_withheld_change_of_the_stewards_own_key(
         desk.set_steward_key(&[100; 32]).unwrap();
         let desk = start(desk, run_handset).await;
         desk.visit().upload::<Value>("/v1/backup", file).await.unwrap();
-        let rows = rows_of(&desk.0);
-        assert_eq!(AMENDMENTS.load::<Vec<_>>(&rows).unwrap().len(), kept);
-        assert_eq!(WITHHELD.load::<Vec<_>>(&rows).unwrap(), [((), 1)]);
+        let waiting = desk.get::<Value>("/v1/steward").await.unwrap()["amendments"].as_array().unwrap().len();
+        assert_eq!((waiting, AMENDMENTS.load::<Vec<_>>(&rows_of(&desk.0)).unwrap()), (kept, vec![]));
     }
 }

@@ -8,10 +8,12 @@
 //! - `claims`: all that still holds when rounds are claimed, and each request ends once.
 //! - `checkpoints`: of any two that a sound witness signs, one follows the other, and none changes a sum.
 //! - `leases`: no two lives of a till give out one number.
+//! - `amending`: no two desks decide one number of the log of amendments differently, and two faulty seats cannot stop it.
 //!
 //! `payments/tests/chains.rs` extends this to chains of orders.
 //! With `HARROW_LONG_MODEL=1` the searches go on for one round more, which takes minutes.
 
+mod amending;
 mod checkpoints;
 mod claims;
 mod leases;

@@ -6,8 +6,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::stewardship::Change;
-use harrow_charter::{Address, Charter, MemberId, RelayId};
+use harrow_charter::{Address, Charter, RelayId};
 use harrow_mesh::Trouble;
 use harrow_payments::message::Try;
 use harrow_payments::wallet::{Payment, Purchase, Terms, Waiting};
@@ -34,18 +33,9 @@ impl Handset {
         self.reader.iter().flat_map(Reader::notices).cloned().collect()
     }
 
-    /// Whether the desk has signed this amendment, and no file or code may carry it away yet.
-    pub fn withholds(&self, amendment: u32) -> bool {
-        self.reader.as_ref().is_some_and(|reader| reader.withholds(amendment))
-    }
-
-    /// The amendment that admits this member, while it is withheld. It may yet be taken back, and the member's number
-    /// go to another, so no payment or text may name them.
-    pub fn withheld_admission(&self, member: MemberId) -> Option<u32> {
-        let mut withheld =
-            self.charter().amendments().iter().rev().take_while(|it| self.withholds(it.number));
-        let admits = |change: &Change| matches!(*change, Change::Admit { member: it, .. } | Change::Join { member: it, .. } if it == member);
-        withheld.find(|it| admits(&it.change)).map(|it| it.number)
+    /// The same with the changes that wait in the desk's queue. It is for judging and showing those, and must not leave the desk.
+    pub fn draft_charter(&self) -> &Charter {
+        self.desk.as_ref().map_or(self.charter(), |desk| desk.draft(self.charter()))
     }
 
     /// Asks a relay for any amendments that were missed.
@@ -177,27 +167,21 @@ impl Handset {
 
     /// The task is safe once the `Save` that follows has been carried out.
     pub fn handle_task(&mut self, now: Time, task: Task) -> Result<(), TaskError> {
-        self.carry_out_task(now, task)?;
-        while let Some(task) = self.desk.as_mut().and_then(|it| it.poll_orphan(self.chassis.atlas.charter()))
-        {
-            // A curb that today's charter has no place for must not hold up the rest.
-            let _ = self.carry_out_task(now, task);
-        }
-        Ok(())
-    }
-
-    fn carry_out_task(&mut self, now: Time, task: Task) -> Result<(), TaskError> {
-        if let Some(first) = self.chassis.with_turn(now, |turn| self.desk.as_ref()?.prerequisite(turn, &task))
-        {
-            self.carry_out_task(now, first)?;
-        }
         let (Some(desk), Some(reader)) = (&mut self.desk, &mut self.reader) else {
             let is_takeover = matches!(task, Task::TakeOver);
             return Err(if is_takeover { TaskError::NotTheDeputy } else { TaskError::NotTheSteward });
         };
-        let amended = self.chassis.with_turn(now, |turn| desk.handle_task(turn, reader, task))?;
-        self.adopt(now, amended);
+        self.chassis.with_turn(now, |turn| desk.handle_task(turn, reader, task))?;
+        self.adopt_decisions(now);
         Ok(())
+    }
+
+    fn adopt_decisions(&mut self, now: Time) {
+        while let (Some(desk), Some(reader)) = (&mut self.desk, &mut self.reader)
+            && let Some(charter) = self.chassis.with_turn(now, |turn| desk.poll_amendment(turn, reader))
+        {
+            self.adopt(now, charter);
+        }
     }
 
     pub(super) fn hear_of_steward(&mut self, now: Time, from: Address, message: &Message) {
@@ -208,20 +192,11 @@ impl Handset {
             }
             reader.handle_message(turn, from, message)
         });
-        self.adopt(now, amended);
-        if let Some(reader) = self.reader.as_mut().filter(|reader| reader.is_overtaken()) {
-            self.chassis.with_turn(now, |turn| reader.give_way(turn));
-            self.must_restart = true;
-        } else if let Some(task) =
-            self.desk.as_mut().and_then(|it| it.poll_task(self.chassis.atlas.charter()))
-        {
-            // Only a takeover can be refused, by a charter that has since given its key to another. It is then given up.
-            let _ = self.handle_task(now, task);
-        }
+        amended.into_iter().for_each(|charter| self.adopt(now, charter));
+        self.adopt_decisions(now);
     }
 
-    fn adopt(&mut self, now: Time, amended: Option<Charter>) {
-        let Some(charter) = amended else { return };
+    fn adopt(&mut self, now: Time, charter: Charter) {
         self.chassis.adopt(charter);
         self.choose_key();
         let charter = self.charter().clone();
@@ -252,9 +227,9 @@ impl Handset {
             self.press_check(now);
         }
         let Some(reader) = &mut self.reader else { return };
-        let is_heir =
-            self.desk.as_ref().is_some_and(|desk| desk.awaits_handover(self.chassis.atlas.charter()));
-        reader.watch(now, is_heir || !self.wallet.is_settled());
+        let is_awaited =
+            |desk: &Desk| desk.awaits_handover(self.chassis.atlas.charter()) || desk.missing().is_some();
+        reader.watch(now, self.desk.as_ref().is_some_and(is_awaited) || !self.wallet.is_settled());
         self.chassis.met.iter_mut().flat_map(|met| met.drain(..)).for_each(|peer| reader.meet(now, peer));
         if self.chassis.verifier.take_failure() | self.wallet.take_want_of_amendment() {
             self.chassis.with_turn(now, |turn| reader.doubt(turn));
@@ -272,6 +247,7 @@ impl Handset {
             && let Some(reader) = &mut self.reader
         {
             self.chassis.with_turn(now, |turn| desk.handle_timeout(turn, reader));
+            self.adopt_decisions(now);
         }
     }
 

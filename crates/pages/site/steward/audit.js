@@ -78,9 +78,9 @@ export function audit() {
     field("Former steward’s name", { name: "from" }),
     field("Their records", { name: "file", type: "file" }, "They save this file under More, once they have handed over."),
     added, h("button.plain", {}, "Add the records"));
-  const dated = form(({ from, to }) => saveJournal(`harrow-${from || "start"}-to-${to || "now"}.journal`, { from, to }),
-    field("First day", { name: "from", type: "date" }),
-    field("Last day", { name: "to", type: "date" }, "Files of dates that do not overlap add up in hledger."),
+  const dated = form((days) => saveJournal(`harrow-${days.first_day || "start"}-to-${days.last_day || "now"}.journal`, days),
+    field("First day", { name: "first_day", type: "date" }),
+    field("Last day", { name: "last_day", type: "date" }, "Files of dates that do not overlap add up in hledger."),
     h("button.plain", {}, "Save these dates"));
   return { title: "Audit", body: [sheet, latest, h("h2", {}, "The books of some dates"), dated, h("h2", {}, "Kept audits"), kept, h("h2", {}, "After a handover"), records], refresh };
 }

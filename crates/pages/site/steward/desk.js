@@ -31,16 +31,16 @@ export async function onceReady(note) {
   note.textContent = "";
 }
 
-/** The status of a refusal to give out an amendment that four relays have yet to note. The desk waits before it refuses. */
-const WITHHELD = 409;
+/** The status of a refusal to give out an amendment that five relays have yet to note. The desk waits before it refuses. */
+const UNDECIDED = 409;
 
-/** Repeats a request for as long as its amendment is withheld and `note`, which says so, is on the page. */
+/** Repeats a request for as long as its amendment is undecided and `note`, which says so, is on the page. */
 export async function onceReleased(request, note) {
   for (;;) {
     try {
       return await request();
     } catch (error) {
-      if (error.status !== WITHHELD || !note.isConnected) throw error;
+      if (error.status !== UNDECIDED || !note.isConnected) throw error;
       note.textContent = sentence(error);
     }
   }
@@ -75,6 +75,7 @@ const DEEDS = {
   rename: () => "Name corrected",
   deputy: () => "Is the deputy",
   dismiss: () => "Dismissed",
+  lapse: () => "Given up",
   "hand-over": () => "Is the steward",
 };
 
@@ -84,8 +85,14 @@ export function state({ kind, in_force, witnesses }) {
   return badge("waiting", kind === "replace" && witnesses >= 5 ? "Catching up" : `${witnesses} of 7 so far`);
 }
 
-export const radioWarning = () =>
-  !desk.radio_answering && h("p.note.bad", {}, "This handset's radio is not answering, so no change can leave the desk. Check its cable.");
+/** Why changes are not getting out, if the steward can do something about it. */
+export function radioWarning() {
+  const { radio_answering, missing, dropped } = desk;
+  const warning = !radio_answering ? "This handset's radio is not answering, so no change can leave the desk. Check its cable."
+    : missing ? `The desk is waiting for changes ${missing[0]} to ${missing[1]} of the last one. If you saved today's charter there, take it under More, “Catch up from a file”.`
+    : dropped && `Changes ${dropped[0]} to ${dropped[1]} were dropped, since another desk was at work. Make again any that the log lacks.`;
+  return warning && h("p.note.bad", {}, warning);
+}
 
 export const amendmentRow = (entry) =>
   h("li", {}, h("div.row", {},

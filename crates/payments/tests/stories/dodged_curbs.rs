@@ -167,11 +167,11 @@ fn an_old_question_that_is_played_again_after_a_restart_lifts_no_freeze() {
     let (charter, steward) = (exchange.charter.clone(), Secret::from_seed(&[200; 32]));
     let relay = charter.witnesses(ANN)[0];
     // As the desk asks after each of two freezes, while the relay's log is at the founding.
-    let reserve = |frozen: &[MemberId]| {
+    let curb = |frozen: &[MemberId]| {
         let (serial, head) = (frozen.len() as u64, LogHead { edition: frozen.len() as u32, check: [1, 1] });
         let curbs = Vec::from_iter((1u32..).zip(frozen).map(|(number, it)| (number, it, None::<u64>)));
         let page = postcard::to_allocvec(&(0u8, LogHead::of(&charter), head, curbs)).unwrap();
-        let question = Question::Reserve { term: 1, after: 0, head, curbs: postcard::from_bytes(&page).ok() };
+        let question = Question::Curbs(postcard::from_bytes(&page).unwrap());
         let key = steward.shared_with(&charter.relay(relay).key, "harrow 2027 steward");
         let tag = Nonce::tag(&key, &postcard::to_allocvec(&("question", serial, &question)).unwrap()).0;
         harrow_steward::message::Message::Question { serial, question, tag }
@@ -189,8 +189,8 @@ fn an_old_question_that_is_played_again_after_a_restart_lifts_no_freeze() {
         });
         harrow_steward::restore_curbs(&charter, &exchange.copy_disk(DAN)).unwrap().unwrap().is_frozen(BEN)
     };
-    assert!(start_and_hear(vec![reserve(&[ANN]), reserve(&[ANN, BEN])]));
-    assert!(start_and_hear(vec![reserve(&[ANN])]), "the second freeze was lifted");
+    assert!(start_and_hear(vec![curb(&[ANN]), curb(&[ANN, BEN])]));
+    assert!(start_and_hear(vec![curb(&[ANN])]), "the second freeze was lifted");
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::mem;
 
 use harrow_air::{Event, RadioId, Reception};
+use harrow_base::Duration;
 use harrow_base::radio::{Frame, Purpose};
-use harrow_base::{Duration, Start};
 use harrow_node::{Notice, Outcome, Output, Request};
 use harrow_scenario::{Action, NodeId, Seen, Sent};
 use harrow_tape::Entry;
@@ -144,10 +144,6 @@ impl<W: Watcher> Simulation<'_, W> {
     fn follow_up(&mut self, id: NodeId) {
         while let Some(output) = self.stations[id.index()].outputs.pop_front() {
             self.carry_out(id, output);
-        }
-        if self.stations[id.index()].running().is_some_and(|machine| machine.node().must_restart()) {
-            self.switch_off(id);
-            return self.switch_on(id, Start::Restart);
         }
         if let Station { machine: Some(Machine::Handset(handset)), started, .. } = &self.stations[id.index()]
         {

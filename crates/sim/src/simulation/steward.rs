@@ -56,10 +56,12 @@ impl<W: Watcher> Simulation<'_, W> {
         }
     }
 
-    /// The charter goes by hand, as a file.
+    /// The charter goes by hand, as a file. A refit takes no time here, so it does not wait for the desk's queue.
     pub(super) fn refit(&mut self, id: NodeId) {
         let mut desks = self.scenario.node_ids().filter_map(|id| self.handset(id));
-        let charter = desks.find(|handset| handset.desk().is_some()).map(|steward| steward.charter().clone());
+        let charter = desks
+            .find(|handset| handset.desk().is_some())
+            .map(|steward| Arc::new(steward.draft_charter().clone()));
         self.stations[id.index()].own_atlas = charter.map(|charter| Arc::new(Atlas::new(charter)));
     }
 }

@@ -13,7 +13,7 @@ use harrow_payments::{Turn, Witness};
 use harrow_steward::{Crier, Desk, Load, Reader};
 use rand::SeedableRng;
 
-use super::two_desks::turn;
+use super::wires::turn;
 use super::*;
 
 fn show(record: &Record) -> Message {

@@ -101,7 +101,8 @@ impl SignUpDay {
 
 fn last_progress(scenario: &Scenario, simulation: &Simulation<()>) -> Progress {
     let steward = handset(scenario, simulation, STEWARD);
-    steward.desk().unwrap().progress(steward.charter().amendments().last().unwrap(), steward.charter())
+    let draft = steward.draft_charter();
+    steward.desk().unwrap().progress(draft.amendments().last().unwrap(), draft)
 }
 
 #[test]
@@ -176,22 +177,24 @@ fn a_witness_keeps_an_early_freeze_through_a_restart_and_is_told_again_after_los
     assert_eq!(day.charters(&simulation).map(|it| it.curbs_ahead().count()), [1; 7]);
 }
 
-/// The desk is lost with most of its log, and the steward proceeds without that.
+/// The desk is lost with most of its admissions, and the steward gives those up.
 #[test]
-fn an_early_freeze_whose_amendment_is_lost_holds_until_the_steward_thaws_it() {
+fn a_freeze_or_a_move_behind_lost_admissions_keeps_its_number_and_holds_until_the_steward_ends_it() {
     let day = SignUpDay::new(18, 40);
     let proof = Move::sign(day.far, 1, &day.founded.member_words(day.far), &day.founded.charter);
     [day.freeze(true), Change::Move(proof)].into_par_iter().for_each(|curb| {
         let (scenario, at) = (day.scenario(lose_desk(day.curbed_at + 600)), day.curbed_at + 6 * HOUR);
-        let mut tasks = day.tasks(&scenario, [(day.curbed_at, curb)]);
-        tasks.extend([(at, Task::Proceed), (at + 3 * HOUR, Task::Amend(day.freeze(false)))]);
+        let mut tasks = day.tasks(&scenario, [(day.curbed_at, curb.clone())]);
+        tasks.extend([(at, Task::Force), (at + 7 * HOUR, Task::Amend(day.freeze(false)))]);
         let mut simulation = play(&scenario, &tasks, at - 1);
-        while simulation.now() < Time::from_secs(at + 2 * HOUR) && simulation.advance() {
-            assert_eq!(day.charters(&simulation).map(|it| it.is_frozen(day.far)), [true; 7]);
+        while simulation.now() < Time::from_secs(at + 6 * HOUR) && simulation.advance() {
+            let is_stopped = |it: &Charter| it.is_frozen(day.far) || it.moves(day.far) == 1;
+            assert_eq!(day.charters(&simulation).map(is_stopped), [true; 7]);
         }
-        assert!(handset(&scenario, &simulation, STEWARD).charter().is_frozen(day.far));
+        let log = handset(&scenario, &simulation, STEWARD).charter().amendments();
+        assert_eq!(Vec::from_iter(log[39..].iter().map(|it| &it.change)), [&Change::Lapse, &curb]);
         assert_eq!(day.charters(&simulation).map(|it| it.curbs_ahead().count()), [0; 7]);
-        play_on(&mut simulation, at + 4 * HOUR);
+        play_on(&mut simulation, at + 8 * HOUR);
         assert!(!handset(&scenario, &simulation, STEWARD).charter().is_frozen(day.far));
         assert_eq!(day.charters(&simulation).map(|it| it.is_frozen(day.far)), [false; 7]);
     });
@@ -206,10 +209,10 @@ fn more_than_a_page_of_lost_curbs_is_signed_again_though_two_witnesses_are_dead(
     let freezes = (1..16).map(|n| Change::Freeze { member: MemberId(n), is_frozen: true });
     let curbs = Vec::from_iter(freezes.chain([day.limit(1500)]));
     let mut tasks = day.tasks(&scenario, (day.curbed_at..).zip(curbs.clone()));
-    tasks.push((at, Task::Proceed));
+    tasks.push((at, Task::Force));
     let mut simulation = play(&scenario, &tasks, at - HOUR);
     assert!(handset(&scenario, &simulation, STEWARD).charter().edition() < 60, "no curb was lost");
-    play_on(&mut simulation, at + 1);
+    play_on(&mut simulation, at + 12 * HOUR);
     let log = handset(&scenario, &simulation, STEWARD).charter().amendments();
     assert!(Vec::from_iter(log.iter().map(|it| it.change.clone())).ends_with(&curbs));
 }
@@ -250,7 +253,7 @@ fn a_freeze_says_that_it_waits_for_its_number_and_then_for_the_witness_that_is_o
     let scenario = scenario(cut.into_iter().chain(deaths(1, &[off], &charter)));
     let mut simulation = play(&scenario, &[(10, freeze(BEN))], HOUR - 1);
     let waiting = |witnesses, wait| Progress { witnesses, is_in_force: false, wait: Some(wait) };
-    assert_eq!(last_progress(&scenario, &simulation), waiting(0, Wait::Reservation));
+    assert_eq!(last_progress(&scenario, &simulation), waiting(0, Wait::Decision));
     play_on(&mut simulation, 2 * HOUR);
     assert_eq!(
         last_progress(&scenario, &simulation),

@@ -11,7 +11,7 @@ use rand::SeedableRng;
 
 use super::idle::Idle;
 use super::reach::valley;
-use super::two_desks::turn;
+use super::wires::turn;
 use super::*;
 
 const LOAD: Load = Load { airtime_left_percent: 100, queued: 0, battery_percent: None };

@@ -106,7 +106,7 @@ fn a_kept_audit_opens_after_an_admission_that_it_lists_was_taken_back() {
     let listed = audit.clone();
     audit.balances.insert(MemberId::at(charter.members.len()), 0);
     harrow_steward::desk::AUDITS.insert(&mut disk, &1, &audit);
-    let (desk, _) = two_desks::turn(&mut Dice::seed_from_u64(1), 0, charter, |turn| {
+    let (desk, _) = wires::turn(&mut Dice::seed_from_u64(1), 0, charter, |turn| {
         let reader = Reader::new(turn, STEWARD, &disk, Start::Restart).unwrap().unwrap();
         Desk::new(
             turn,
@@ -167,14 +167,15 @@ fn nor_over_one_that_they_have_had_no_time_to_tell_of() {
 fn nor_over_one_that_they_were_asked_for_only_while_its_radio_was_unplugged() {
     let scenario = scenario([]);
     let (charter, disk, dice) = (&scenario.charter, Disk::new(), &mut Dice::seed_from_u64(1));
-    let ((mut desk, mut reader), _) = two_desks::turn(dice, 0, charter, |turn| {
+    let ((mut desk, mut reader), _) = wires::turn(dice, 0, charter, |turn| {
         let reader = Reader::new(turn, STEWARD, &disk, Start::Restart).unwrap().unwrap();
         let key = Secret::from_seed(&scenario.steward_seed());
         (Desk::new(turn, &reader, HandsetId(0), key, &disk, Start::Restart).unwrap(), reader)
     });
     for minute in 0..=480 {
-        two_desks::turn(dice, minute * 60, charter, |turn| {
+        wires::turn(dice, minute * 60, charter, |turn| {
             desk.handle_timeout(turn, &mut reader);
+            desk.poll_amendment(turn, &mut reader);
             if [60, 480].contains(&minute) {
                 desk.discount_questions(Time::from_secs(HOUR));
                 let refusal = desk.handle_task(turn, &mut reader, Task::Proceed).err();
@@ -194,8 +195,8 @@ fn a_freeze_that_is_shown_in_force_outlives_the_desk() {
     for at_s in (80..1200).step_by(20) {
         let mut simulation = play(&unharmed, &[(at_s, freeze(BEN))], at_s + 1);
         let is_in_force = |it: &Handset| {
-            let last = it.charter().amendments().last();
-            last.is_none_or(|last| it.desk().unwrap().progress(last, it.charter()).is_in_force)
+            let last = it.draft_charter().amendments().last();
+            last.is_none_or(|last| it.desk().unwrap().progress(last, it.draft_charter()).is_in_force)
         };
         while !is_in_force(handset(&unharmed, &simulation, STEWARD)) {
             assert!(simulation.advance());
@@ -204,8 +205,8 @@ fn a_freeze_that_is_shown_in_force_outlives_the_desk() {
             continue;
         }
         let scenario = started(&lose_desk(simulation.now().as_secs() + 1));
-        let tasks = [(at_s, freeze(BEN)), (3 * HOUR, Task::Proceed), (3 * HOUR + 1, limit(1))];
-        let mut simulation = play(&scenario, &tasks, 2 * HOUR);
+        let tasks = [(at_s, freeze(BEN)), (3 * HOUR + 1, limit(1))];
+        let mut simulation = play(&scenario, &tasks, simulation.now().as_secs() + 2);
         lost_amendments += usize::from(logs(&scenario, &simulation).concat().is_empty());
         while simulation.now() < Time::from_secs(5 * HOUR) && simulation.advance() {
             for &seat in scenario.charter.witnesses(BEN) {
@@ -219,17 +220,6 @@ fn a_freeze_that_is_shown_in_force_outlives_the_desk() {
         assert_eq!(Vec::from_iter(log.iter().cloned().map(Task::Amend)), [freeze(BEN), limit(1)]);
     }
     assert!(lost_amendments > 0);
-}
-
-/// A ward that is cut off is as silent as one that is dead.
-#[test]
-#[should_panic(expected = "the charter has forked")]
-fn nor_over_one_that_only_relays_beyond_a_cut_hold() {
-    let story = LostBeyondACut::new(7, 10);
-    let (mut mischief, desk) = (story.mischief(), story.scenario.handset_of(STEWARD));
-    mischief.tasks.push(Task::Proceed);
-    mischief.pranks.insert(1, (Time::from_secs(19 * HOUR), desk, Prank::Task(3)));
-    story.play(mischief);
 }
 
 /// The desk goes off the air some seconds after it has signed the freeze.
@@ -284,8 +274,7 @@ fn a_desk_that_awaits_promises_does_not_keep_asking_relays_that_have_no_seat() {
     let mut simulation = play(&scenario, &[], 0);
     let [first, later] = [6, 9].map(|hours| {
         play_on(&mut simulation, hours * HOUR);
-        let desk =
-            handset(&scenario, &simulation, STEWARD).desk().filter(|it| !it.is_ready(&charter)).unwrap();
+        let desk = handset(&scenario, &simulation, STEWARD).desk().filter(|it| !it.is_ready()).unwrap();
         Vec::from_iter(unseated.clone().filter_map(|relay| Some(desk.report(relay)?.0)))
     });
     assert!(!first.is_empty());

@@ -7,7 +7,7 @@ use harrow_steward::{Head, Reader};
 use rand::SeedableRng;
 
 use super::reach::{FAY, beside_two_more, off, valley};
-use super::two_desks::turn;
+use super::wires::turn;
 use super::*;
 
 fn away(node: &str, from: u64, until: u64) -> [(u64, Verb); 2] {

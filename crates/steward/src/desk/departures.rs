@@ -11,7 +11,7 @@ use alloc::collections::BTreeMap;
 use alloc::string::String;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{MemberId, RelayId, SEATS, WardId};
+use harrow_charter::{Charter, MemberId, RelayId, SEATS, WardId};
 use harrow_ledger::witness::NetPosition;
 use harrow_payments::{Backoff, Turn};
 
@@ -135,20 +135,25 @@ impl Departures {
     }
 
     /// Lets a correction lower an account's balance by so much only if its limit is known to cover that.
+    /// `draft` is the charter with the desk's queue.
     pub fn allow_fall(
         &mut self,
         turn: &Turn,
+        draft: &Charter,
         (member, hundredths): (MemberId, u64),
     ) -> Result<(), FallError> {
-        let name = turn.charter.member(member).name.into();
-        let balance = match self.of(member) {
-            _ if !turn.charter.is_member(member) => return Ok(()),
-            None => return Err(FallError::NotFrozen(name)),
-            Some(Departure::Checking { .. }) => return Err(FallError::Checking(name)),
-            Some(Departure::Settled { balance }) => balance,
+        let name = draft.member(member).name.into();
+        let halted = |charter: &Charter| charter.halted().find(|it| it.0 == member);
+        let balance = match (halted(draft), self.of(member)) {
+            _ if !draft.is_member(member) => return Ok(()),
+            (None, _) => return Err(FallError::NotFrozen(name)),
+            (since, Some(Departure::Settled { balance })) if since == halted(turn.charter) => balance,
+            _ => return Err(FallError::Checking(name)),
         };
+        // Another correction may be waiting in the queue.
+        let balance = balance + draft.opening_balance(member) - turn.charter.opening_balance(member);
         let debt = i128::from(hundredths) - balance;
-        if debt <= turn.charter.credit_limit(member).into() {
+        if debt <= draft.credit_limit(member).into() {
             return Ok(());
         }
         // They may have been paid since the wards answered.

@@ -6,10 +6,10 @@ use harrow_charter::stewardship::{Amendment, Change, Membership, NewRelay};
 use harrow_charter::{Charter, QUORUM, RelayId, SEATS, WardId};
 
 use super::departures::AGREEING_MIN;
-use super::own_ward;
 use super::reports::Reports;
 use crate::curbs::Class;
 use crate::message::Recovery;
+use crate::run::deciding_ward;
 
 /// How far an amendment has got.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,8 +24,8 @@ pub struct Progress {
 /// What keeps an amendment from being in force.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Wait {
-    /// Four seats of a ward have yet to reserve its number, so it may still be taken back.
-    Reservation,
+    /// It is in the desk's queue, since five seats of the steward's ward have yet to accept it.
+    Decision,
     /// These witnesses have not said that they hold it. The furthest behind must first fetch so many `earlier` amendments.
     Witnesses { relays: Vec<RelayId>, earlier: u32 },
     /// A move has stopped the old key. The new one pays once the witnesses have fetched so many `earlier` amendments, and the move.
@@ -38,18 +38,19 @@ pub enum Wait {
 pub struct Holdings<'a> {
     charter: &'a Charter,
     reports: &'a Reports,
-    withheld_from: Option<u32>,
+    /// The edition that is decided. The charter may have the queue too.
+    decided: u32,
     /// By relay: its edition, and the number up to which it heeds each class of curb.
     held: Vec<(u32, [u32; 2])>,
 }
 
 impl<'a> Holdings<'a> {
-    pub(super) fn new(reports: &'a Reports, withheld_from: Option<u32>, charter: &'a Charter) -> Self {
+    pub(super) fn new(reports: &'a Reports, decided: u32, charter: &'a Charter) -> Self {
         let held = charter.relays_in_service().map(|relay| {
             let (edition, coverage) = reports.holding(relay, charter);
             (edition, Class::ALL.map(|class| coverage.of(class, charter).map_or(edition, |it| it.edition)))
         });
-        Self { charter, reports, withheld_from, held: held.collect() }
+        Self { charter, reports, decided, held: held.collect() }
     }
 
     pub fn progress(&self, amendment: &Amendment) -> Progress {
@@ -77,7 +78,7 @@ impl<'a> Holdings<'a> {
         relays.sort();
         relays.dedup();
         let wait = match amendment.change {
-            _ if self.withheld_from.is_some_and(|first| first <= number) => Some(Wait::Reservation),
+            _ if number > self.decided => Some(Wait::Decision),
             _ if !relays.is_empty() => {
                 Some(Wait::Witnesses { earlier: if class.is_some() { 0 } else { earlier(&relays) }, relays })
             }
@@ -121,8 +122,8 @@ pub(super) fn wards_concerned(change: &Change, charter: &Charter) -> Vec<WardId>
         | Change::Membership { member, .. } => [charter.member(member).ward].into(),
         Change::Reassign { from, to } => [from, to].map(|it| charter.member(it).ward).into(),
         Change::MakeRoom { ward, .. } => [ward].into(),
-        Change::AddRelay(_) | Change::HandOver(_) | Change::Deputy(_) => {
-            own_ward(charter).into_iter().collect()
+        Change::AddRelay(_) | Change::HandOver(_) | Change::Deputy(_) | Change::Lapse => {
+            deciding_ward(charter).into_iter().collect()
         }
         Change::Move(ref it) => [charter.member(it.member).ward].into(),
         Change::Replace { relay, .. } => (0..charter.wards.len())

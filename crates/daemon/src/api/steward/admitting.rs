@@ -74,7 +74,7 @@ pub(super) async fn admit(steward: Steward, form: Form<forms::Admission>) -> Rep
 /// A new name moves no money, so it is never one for which a balance waits.
 pub(super) async fn rename(steward: Steward, form: Form<forms::NewName>) -> Reply<forms::Entry> {
     let (Json(forms::NewName { member, name }), (_guard, charter)) = (form?, steward.naming().await?);
-    let member = steward.0.anyone("member", &member)?;
+    let member = steward.anyone("member", &member, &charter)?;
     let awaited = Awaited::read(&steward.0.folder, &charter)?;
     if let Some(Expected { vacancy: Some(_), name, balance, .. }) = awaited.find(&name).map_err(bad_name)? {
         return Err(bad_name(format!(
@@ -95,7 +95,7 @@ pub(super) async fn reassign(steward: Steward, form: Form<forms::Reassignment>) 
         ))
     })?;
     let to = match member {
-        Some(name) => steward.0.anyone("member", &name)?,
+        Some(name) => steward.anyone("member", &name, &charter)?,
         None if !charter.is_member(from) => return Err(problem(AmendmentError::NoChange.into())),
         None => {
             let mut vacant = charter.openings.iter().filter(|it| !charter.is_member(it.0));

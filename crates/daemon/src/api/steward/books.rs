@@ -43,8 +43,8 @@ pub struct Kept {
 struct Choice {
     number: Option<u32>,
     zone: Option<String>,
-    from: Option<String>,
-    to: Option<String>,
+    first_day: Option<String>,
+    last_day: Option<String>,
 }
 
 pub(super) fn routes() -> Router<Arc<Household>> {
@@ -85,8 +85,8 @@ async fn list(caller: Caller) -> Reply<Vec<Kept>> {
 
 async fn export(caller: Caller, choice: Result<Query<Choice>, QueryRejection>) -> Result<String, Problem> {
     let mut audits = kept(&caller).await?;
-    let Query(Choice { number, zone, from, to }) = choice?;
-    let dates = Dates { from: date("from", from)?, to: date("to", to)? };
+    let Query(Choice { number, zone, first_day, last_day }) = choice?;
+    let dates = Dates { from: date("first_day", first_day)?, to: date("last_day", last_day)? };
     let zone = zone_named(&caller, zone.as_deref())?;
     let audit = match number {
         Some(number) => audits.remove(&number).ok_or(Problem(

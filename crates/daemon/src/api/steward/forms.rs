@@ -58,6 +58,21 @@ pub struct Freeze {
 #[serde(deny_unknown_fields)]
 pub struct NewKey {
     pub proof: String,
+    /// Whose account it is meant to move. Another's slip is then refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<String>,
+}
+
+/// Whom a slip names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Named {
+    pub member: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Proceeding {
+    pub force: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +118,10 @@ pub struct Overview {
     pub now_s: f64,
     /// False just after a start, until the relays have confirmed that the desk knows every amendment.
     pub ready: bool,
+    /// The first and last of an earlier desk's amendments that it waits for, and of which no seat has the text.
+    pub missing: Option<[u32; 2]>,
+    /// The first and last number of changes that were dropped undecided, since another desk was at work.
+    pub dropped: Option<[u32; 2]>,
     /// If false, nothing can leave the desk.
     pub radio_answering: bool,
     pub deputy: Option<String>,
@@ -113,7 +132,7 @@ pub struct Overview {
     pub spots: Vec<String>,
     pub room_left: usize,
     pub spare_relays: usize,
-    /// Oldest first, like the notices.
+    /// Oldest first, like the notices. Those that wait in the queue come last.
     pub amendments: Vec<Entry>,
     pub notices: Vec<Notice>,
     /// A notice has yet to reach its relays.
@@ -136,7 +155,9 @@ impl Overview {
             currency: charter.stewardship.currency.clone(),
             clock,
             now_s: now.as_secs_f64(),
-            ready: desk.is_ready(charter),
+            ready: desk.is_ready(),
+            missing: desk.missing().map(|it| it.into_inner().into()),
+            dropped: desk.dropped().map(|it| it.into_inner().into()),
             radio_answering,
             deputy: charter.deputy_member().map(|it| charter.member(it).name.to_owned()),
             villages,
@@ -159,7 +180,7 @@ impl Overview {
 pub struct Entry {
     pub number: u32,
     /// `admit`, `limit`, `freeze`, `thaw`, `move`, `replace`, `join`, `room`, `add-relay`, `leaving`, `left`,
-    /// `stay`, `hand-over`, `deputy`, `dismiss`, `rename` or `opening`.
+    /// `stay`, `hand-over`, `deputy`, `dismiss`, `rename`, `opening` or `lapse`.
     pub kind: String,
     /// The member, the relay or the spot.
     pub name: String,
@@ -209,6 +230,7 @@ impl Entry {
             },
             Change::Deputy(Some(ref to)) => ("deputy", appointee(to.handset), None),
             Change::Deputy(None) => ("dismiss", "the deputy", None),
+            Change::Lapse => ("lapse", "a lost amendment", None),
             Change::Rename { ref name, .. } => ("rename", name.as_str(), None),
             Change::HandOver(ref to) => ("hand-over", appointee(to.handset), None),
         };
@@ -236,7 +258,9 @@ fn waiting_for(wait: Wait, charter: &Charter) -> String {
         _ => format!(", who must first fetch {earlier} earlier changes, at up to ten minutes each"),
     };
     match wait {
-        Wait::Reservation => "It cannot leave the desk until four relays of a ward have answered.".into(),
+        Wait::Decision => {
+            "It cannot leave the desk until five relays of the steward's ward have noted it.".into()
+        }
         Wait::Witnesses { relays, earlier } => {
             let names = Vec::from_iter(relays.into_iter().map(|relay| charter.relay_name(relay)));
             format!("Waiting for {}{}.", names.join(", "), backlog(earlier))

@@ -70,7 +70,7 @@ pub(super) fn home_named(charter: &Charter, name: &str) -> Result<SiteId, Proble
 }
 
 async fn make_room(steward: Steward, form: Form<Room>) -> Reply<forms::Entry> {
-    let (Json(Room { home: name, count }), charter) = (form?, steward.0.charter());
+    let (Json(Room { home: name, count }), charter) = (form?, steward.draft().await?);
     if count == 0 {
         return Err(Problem::invalid("count: make room for one member at least"));
     }
@@ -82,7 +82,7 @@ async fn make_room(steward: Steward, form: Form<Room>) -> Reply<forms::Entry> {
 async fn join(steward: Steward, form: Form<Lodger>) -> Reply<forms::Entry> {
     let (Json(Lodger { name, household, limit, application }), (_guard, charter)) =
         (form?, steward.naming().await?);
-    let household = charter.member(steward.0.anyone("household", &household)?).handset;
+    let household = charter.member(steward.anyone("household", &household, &charter)?).handset;
     if charter.residents(household).next().is_none() {
         return Err(Problem::invalid(
             "household: everyone on that handset has left: admit the newcomer with a handset of their own",
@@ -101,12 +101,13 @@ async fn add_relay(steward: Steward, form: Form<Roof>) -> Reply<forms::Entry> {
             "x_km: that is off the map: give kilometres east and north, as on the founding's map",
         ));
     }
-    let relay = NewRelay::estimate(name, (x_km, y_km), slip("card", &card)?, &steward.0.charter());
+    let relay = NewRelay::estimate(name, (x_km, y_km), slip("card", &card)?, &steward.draft().await?);
     steward.amend(Change::AddRelay(relay.ok_or_else(|| problem(AmendmentError::NoSpareRelay.into()))?)).await
 }
 
 async fn leave(steward: Steward, form: Form<Leave>) -> Reply<forms::Entry> {
     let Json(Leave { member, leaving }) = form?;
     let membership = if leaving { Membership::Leaving } else { Membership::Staying };
-    steward.amend(Change::Membership { member: steward.0.anyone("member", &member)?, membership }).await
+    let member = steward.anyone("member", &member, &steward.draft().await?)?;
+    steward.amend(Change::Membership { member, membership }).await
 }

@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::body::Bytes;
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, FromRequestParts};
 use axum::http::StatusCode;
@@ -23,6 +24,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::Time;
 use harrow_charter::keys::Card;
+use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Move, Slip};
 use harrow_charter::{Amount, Charter, HandsetId, MemberId, SiteId};
 use harrow_node::Handset;
@@ -37,9 +39,9 @@ use crate::driver::{Handle, Turn};
 
 type Form<T> = Result<Json<T>, JsonRejection>;
 
-/// A request for what the desk withholds is refused after this long, before its client would give up on it.
-const RELEASE_WAIT: Duration = Duration::from_secs(20);
-const RELEASE_LOOK_GAP: Duration = Duration::from_millis(250);
+/// A request for what waits in the desk's queue is refused after this long, before its client would give up on it.
+const DECISION_WAIT: Duration = Duration::from_secs(20);
+const LOOK_GAP: Duration = Duration::from_millis(250);
 
 pub fn routes() -> Router<Arc<Household>> {
     Router::new()
@@ -57,6 +59,7 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward/welcome", post(welcoming::welcome))
         .route("/v1/steward/limit", post(limit))
         .route("/v1/steward/freeze", post(freeze))
+        .route("/v1/steward/mover", post(name_mover))
         .route("/v1/steward/move", post(move_account))
         .route("/v1/steward/replace", post(replace))
         .route("/v1/steward/proceed", post(proceed))
@@ -85,58 +88,51 @@ async fn notices(caller: Caller) -> Reply<Vec<forms::Notice>> {
 }
 
 async fn charter(caller: Caller) -> Result<Vec<u8>, Problem> {
-    let charter = caller.charter();
-    await_release(&caller.handle, charter.amendments()).await?;
-    Ok(charter.to_file())
+    Ok(await_decision(&caller.handle, |_| true).await?.to_file())
 }
 
-/// Waits until the desk has released all of `log`, which begins at the first amendment. One that left by hand before its
-/// number was reserved could be signed over, if the desk were then lost. One that is taken back meanwhile must never leave.
-pub(super) async fn await_release(handle: &Handle<Handset>, log: &[Amendment]) -> Result<(), Problem> {
-    let (began, last) = (Instant::now(), log.len() as u32);
+/// Waits until those changes in the desk's queue are decided, and returns the charter. It is at once on any other handset.
+pub(super) async fn await_decision(
+    handle: &Handle<Handset>,
+    is_awaited: impl Fn(&Change) -> bool + Send + 'static,
+) -> Result<Arc<Charter>, Problem> {
+    let last = move |turn: Turn<Handset>| {
+        let waiting = &turn.node.draft_charter().amendments()[turn.node.charter().edition() as usize..];
+        waiting.iter().rfind(|it| is_awaited(&it.change)).cloned()
+    };
+    let (began, awaited) = (Instant::now(), handle.ask(last).await?);
     loop {
-        let (is_withheld, charter) =
-            handle.ask(move |turn| (turn.node.withholds(last), turn.node.charter().clone())).await?;
-        let sentence = if !charter.amendments().starts_with(log) {
-            "an amendment that had yet to leave this desk has been taken back: check the log, and try again"
-                .into()
-        } else if !is_withheld {
-            return Ok(());
-        } else if began.elapsed() > RELEASE_WAIT {
-            format!(
-                "amendment {last} cannot leave the desk until four relays of a ward have noted it: try again in a few minutes. If so many can never be reached, see `harrow steward proceed --help`"
-            )
-        } else {
-            tokio::time::sleep(RELEASE_LOOK_GAP).await;
-            continue;
+        let look = |turn: Turn<Handset>| (turn.node.charter().clone(), turn.node.draft_charter().edition());
+        let (charter, drafted) = handle.ask(look).await?;
+        let Some(awaited @ Amendment { number, .. }) = &awaited else { return Ok(charter) };
+        let sentence = match charter.amendments().get(*number as usize - 1) {
+            Some(decided) if decided == awaited => return Ok(charter),
+            None if drafted >= *number && began.elapsed() < DECISION_WAIT => {
+                tokio::time::sleep(LOOK_GAP).await;
+                continue;
+            }
+            None if drafted >= *number => format!(
+                "amendment {number} cannot leave the desk until five relays of the steward's ward have noted it: try again in a few minutes. If so many can never be reached, see `harrow steward proceed --help`"
+            ),
+            _ => "a change that had yet to leave this desk has been dropped, since another desk is at work: check the log, and try again".into(),
         };
         return Err(Problem(StatusCode::CONFLICT, sentence));
     }
 }
 
-/// Gives a newcomer's admission time to leave the desk, since until then it turns away a payment or a text to them.
-pub(super) async fn await_admission(caller: &Caller, member: MemberId) -> Result<(), Problem> {
-    let look =
-        move |turn: Turn<Handset>| Some((turn.node.withheld_admission(member)?, turn.node.charter().clone()));
-    if let Some((number, charter)) = caller.handle.ask(look).await? {
-        let _ = await_release(&caller.handle, &charter.amendments()[..number as usize]).await;
+/// Gives a name that waits in the desk's queue time to be decided, since until then the handset knows no such member.
+pub(super) async fn await_name(caller: &Caller, field: &str, name: &str) -> Result<(), Problem> {
+    if caller.charter().named(name).is_some() {
+        return Ok(());
     }
-    Ok(())
-}
-
-/// An admission can be taken back while a request waits, and the newcomer's number may be another's by then.
-pub(super) fn check_still_named(
-    node: &Handset,
-    field: &str,
-    name: &str,
-    member: MemberId,
-) -> Result<(), Problem> {
-    if node.charter().named(name) != Some(member) {
-        return Err(Problem::invalid(format!(
-            "{field}: the admission of {name} has been taken back: check the log"
-        )));
+    let sought = name.to_owned();
+    let gives_name = move |it: &Change| matches!(it, Change::Admit { name, .. } | Change::Join { name, .. } | Change::Rename { name, .. } if *name == sought);
+    match await_decision(&caller.handle, gives_name).await {
+        Err(Problem(StatusCode::CONFLICT, why)) => {
+            Err(Problem::invalid(format!("{field}: their admission has yet to leave this desk: {why}")))
+        }
+        decided => decided.and(caller.catch_up().await),
     }
-    Ok(())
 }
 
 async fn refresh(caller: Caller) -> Reply<()> {
@@ -179,14 +175,27 @@ impl Steward {
         self.ask_handset(task, move |desk, turn| look(desk, turn.node.charter(), turn.now)).await
     }
 
-    /// The same, with more than the desk in sight.
+    /// The same, with the changes that wait in the queue.
+    async fn ask_draft<T: Send + 'static>(
+        &self,
+        task: Option<Task>,
+        look: impl FnOnce(&Desk, &Charter, Time) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        self.ask_handset(task, move |desk, turn| look(desk, turn.node.draft_charter(), turn.now)).await
+    }
+
+    /// The charter by which the next change is judged.
+    async fn draft(&self) -> Result<Charter, Problem> {
+        self.ask_draft(None, |_, draft, _| draft.clone()).await
+    }
+
+    /// Does the task, and then looks with more than the desk in sight.
     async fn ask_handset<T: Send + 'static>(
         &self,
         task: Option<Task>,
         look: impl FnOnce(&Desk, &Turn<Handset>) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let ask = move |turn: Turn<Handset>| {
-            // The desk judges a task for itself: one that has handed over may still have to proceed.
             turn.node
                 .desk()
                 .filter(|desk| task.is_some() || desk.is_in_office())
@@ -205,18 +214,23 @@ impl Steward {
                 charter.amendments().last().expect("one has just been made"),
             )
         };
-        Ok(Json(self.ask(Some(Task::Amend(change)), last).await?))
+        Ok(Json(self.ask_draft(Some(Task::Amend(change)), last).await?))
     }
 
-    /// The charter, to which no other request adds a name for as long as the guard is held.
-    async fn naming(&self) -> Result<(tokio::sync::MutexGuard<'_, ()>, Arc<Charter>), Problem> {
+    /// The draft, to which no other request adds a name for as long as the guard is held.
+    async fn naming(&self) -> Result<(tokio::sync::MutexGuard<'_, ()>, Charter), Problem> {
         let guard = self.0.naming.lock().await;
-        Ok((guard, self.ask_handset(None, |_, turn| turn.node.charter().clone()).await?))
+        Ok((guard, self.draft().await?))
     }
 
-    fn present_member(&self, name: &str) -> Result<MemberId, Problem> {
-        let member = self.0.anyone("member", name)?;
-        check_present(member, &self.0.charter()).map(|()| member)
+    fn anyone(&self, field: &str, name: &str, draft: &Charter) -> Result<MemberId, Problem> {
+        draft.named(name).map_or_else(|| self.0.anyone(field, name), Ok)
+    }
+
+    async fn present_member(&self, name: &str) -> Result<MemberId, Problem> {
+        let draft = self.draft().await?;
+        let member = self.anyone("member", name, &draft)?;
+        check_present(member, &draft).map(|()| member)
     }
 
     async fn relays(&self, task: Option<Task>) -> Reply<Vec<forms::Relay>> {
@@ -242,7 +256,7 @@ impl Steward {
         let look = move |desk: &Desk, charter: &Charter, now| {
             forms::Overview::new(desk, charter, clock, now, has_radio)
         };
-        Ok(Json(self.ask(task, look).await?))
+        Ok(Json(self.ask_draft(task, look).await?))
     }
 }
 
@@ -250,6 +264,7 @@ fn problem(error: TaskError) -> Problem {
     let (status, field) = match error {
         TaskError::NotTheSteward | TaskError::NotTheDeputy => (StatusCode::FORBIDDEN, ""),
         TaskError::CatchingUp
+        | TaskError::Missing(..)
         | TaskError::StillAsking
         | TaskError::SeatChanging(_)
         | TaskError::PeerRefilling(_)
@@ -294,31 +309,56 @@ async fn overview(steward: Steward) -> Reply<forms::Overview> {
     steward.overview(None).await
 }
 
-async fn proceed(steward: Steward) -> Reply<forms::Overview> {
+async fn proceed(steward: Steward, body: Bytes) -> Reply<forms::Overview> {
+    let form = if body.is_empty() { None } else { Json::<Option<forms::Proceeding>>::from_bytes(&body)?.0 };
+    let task = if form.is_some_and(|it| it.force) { Task::Force } else { Task::Proceed };
     steward.0.handle.ask(|turn| turn.node.discount_questions(turn.radio_since)).await?;
-    steward.overview(Some(Task::Proceed)).await
+    steward.overview(Some(task)).await
 }
 
 async fn members(steward: Steward) -> Reply<Vec<forms::Member>> {
-    Ok(Json(steward.ask(None, |desk, charter, _| forms::Member::all(desk, charter)).await?))
+    Ok(Json(steward.ask_draft(None, |desk, charter, _| forms::Member::all(desk, charter)).await?))
 }
 
 async fn limit(steward: Steward, form: Form<forms::NewLimit>) -> Reply<forms::Entry> {
     let Json(forms::NewLimit { member, limit }) = form?;
-    steward.amend(Change::Limit { member: steward.present_member(&member)?, limit: amount(limit)? }).await
+    steward
+        .amend(Change::Limit { member: steward.present_member(&member).await?, limit: amount(limit)? })
+        .await
 }
 
 async fn freeze(steward: Steward, form: Form<forms::Freeze>) -> Reply<forms::Entry> {
     let Json(forms::Freeze { member, frozen }) = form?;
-    steward.amend(Change::Freeze { member: steward.present_member(&member)?, is_frozen: frozen }).await
+    steward.amend(Change::Freeze { member: steward.present_member(&member).await?, is_frozen: frozen }).await
+}
+
+/// Signs nothing. It lets the steward see whose account a slip moves.
+async fn name_mover(steward: Steward, form: Form<forms::NewKey>) -> Reply<forms::Named> {
+    let (_, member) = mover(&steward, form?.0).await?;
+    Ok(Json(forms::Named { member }))
+}
+
+/// The move in a slip that could be signed, and the name of its member.
+async fn mover(steward: &Steward, form: forms::NewKey) -> Result<(Change, String), Problem> {
+    let (proof, mut draft) = (slip::<Move>("proof", &form.proof)?, steward.draft().await?);
+    let (member, change) = (proof.member, Change::Move(proof));
+    draft.try_out(&change, &Pairings).map_err(|error| problem(error.into()))?;
+    let name = draft.member(member).name.to_owned();
+    match form.member {
+        Some(meant) if steward.anyone("member", &meant, &draft)? != member => Err(Problem::invalid(format!(
+            "proof: that slip moves the account of {name}, and not of {meant}: paste the right one"
+        ))),
+        _ => Ok((change, name)),
+    }
 }
 
 async fn move_account(steward: Steward, form: Form<forms::NewKey>) -> Reply<forms::Entry> {
-    steward.amend(Change::Move(slip::<Move>("proof", &form?.proof)?)).await
+    let (change, _) = mover(&steward, form?.0).await?;
+    steward.amend(change).await
 }
 
 async fn replace(steward: Steward, form: Form<forms::Replacement>) -> Reply<forms::Entry> {
-    let (Json(forms::Replacement { relay: name, card }), charter) = (form?, steward.0.charter());
+    let (Json(forms::Replacement { relay: name, card }), charter) = (form?, steward.draft().await?);
     let relay = charter.relays_in_service().find(|&relay| charter.relay_name(relay) == name);
     let relay = relay.ok_or_else(|| {
         Problem::invalid(format!(

@@ -36,7 +36,7 @@ pub(super) async fn import(
 ) -> Reply<Import> {
     let (file, (_guard, charter)) = (file?, steward.naming().await?);
     let register = Register::read(&steward.0.folder, &charter)?;
-    let planned = tokio::task::spawn_blocking(move || plan(&file, Charter::clone(&charter), register));
+    let planned = tokio::task::spawn_blocking(move || plan(&file, charter, register));
     let (import, changes) = planned.await.map_err(anyhow::Error::from)?.map_err(Problem::unfit)?;
     if choice?.accept {
         import.check().map_err(Problem::unfit)?;

@@ -36,12 +36,6 @@ pub struct Offered {
     pub code: Option<Code>,
 }
 
-/// Whom a successor's slip names.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Heir {
-    pub member: String,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Appointment {
@@ -78,7 +72,7 @@ pub(super) fn routes() -> Router<Arc<Household>> {
 }
 
 async fn appoint(steward: Steward, form: Form<Appointment>) -> Reply<forms::Entry> {
-    let charter = steward.0.charter();
+    let charter = steward.draft().await?;
     let deputy = form?.0.slip.map(|slip| candidate(&slip, &charter)).transpose()?.map(|(deputy, _)| deputy);
     if deputy.as_ref().zip(charter.steward()).is_some_and(|(deputy, own)| deputy.handset == own.handset) {
         return Err(Problem::invalid(
@@ -103,10 +97,10 @@ async fn take_over(Steward(caller): Steward) -> Reply<Standing> {
 }
 
 /// Signs nothing. It lets the steward see whose slip it is before the step that cannot be undone.
-async fn name_successor(steward: Steward, form: Form<Offer>) -> Reply<Heir> {
-    let charter = steward.0.charter();
+async fn name_successor(steward: Steward, form: Form<Offer>) -> Reply<forms::Named> {
+    let charter = steward.draft().await?;
     let (_, member) = candidate(&form?.slip, &charter)?;
-    Ok(Json(Heir { member: charter.member(member).name.to_owned() }))
+    Ok(Json(forms::Named { member: charter.member(member).name.to_owned() }))
 }
 
 fn candidate(text: &str, charter: &Charter) -> Result<(Successor, MemberId), Problem> {
@@ -126,7 +120,7 @@ fn candidate(text: &str, charter: &Charter) -> Result<(Successor, MemberId), Pro
 }
 
 async fn hand_over(steward: Steward, form: Form<Offer>) -> Reply<forms::Entry> {
-    let (successor, _) = candidate(&form?.slip, &steward.0.charter())?;
+    let (successor, _) = candidate(&form?.slip, &steward.draft().await?)?;
     steward.amend(Change::HandOver(successor)).await
 }
 

@@ -7,7 +7,7 @@ use harrow_base::{RequestId, Time};
 use harrow_ledger::wallet::Novelty;
 use harrow_node::{Handset, Purchase, Terms};
 
-use super::RELEASE_LOOK_GAP;
+use super::LOOK_GAP;
 use crate::api::{Caller, Problem};
 use crate::driver::Turn;
 use crate::hold;
@@ -25,7 +25,7 @@ pub(in crate::api) async fn await_terms(
         if let Some(terms) = caller.handle.ask(look).await? {
             return Ok(terms);
         }
-        tokio::time::sleep(RELEASE_LOOK_GAP).await;
+        tokio::time::sleep(LOOK_GAP).await;
         waited = Some(began.elapsed());
     }
 }

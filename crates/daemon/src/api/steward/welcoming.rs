@@ -6,7 +6,7 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{AmendmentError, Change};
 use serde::{Deserialize, Serialize};
 
-use super::{Form, Steward, await_release, slip};
+use super::{Form, Steward, await_decision, slip};
 use crate::api::code::code;
 use crate::api::forms::Code;
 use crate::api::{Problem, Reply};
@@ -37,13 +37,14 @@ pub(super) async fn welcome(steward: Steward, form: Form<Shown>) -> Reply<Option
     let application: Application = slip("application", &application)?;
     let unproven = || Problem::invalid(format!("application: {}", AmendmentError::UnprovenKey));
     let key = application.enrolment(&Pairings).ok_or_else(unproven)?.key;
-    let charter = steward.ask(None, |_, charter, _| charter.clone()).await?;
+    steward.ask(None, |_, _, _| ()).await?;
+    let is_theirs = move |it: &Change| matches!(it, Change::Admit { application: own, .. } | Change::Join { application: own, .. } if *own == application);
+    let charter = await_decision(&steward.0.handle, is_theirs).await?;
     let Some((id, member)) = charter.directory().find(|(_, member)| *member.key == key) else {
         return Ok(Json(None));
     };
     let admits = |change: &Change| matches!(change, Change::Admit { member, .. } if *member == id);
     let number = charter.amendments().iter().find(|it| admits(&it.change)).map_or(0, |it| it.number);
-    await_release(&steward.0.handle, &charter.amendments()[..number as usize]).await?;
 
     // The admission is always in it, so that there is a code to scan.
     let first = edition.min(number.saturating_sub(1));
@@ -54,5 +55,5 @@ pub(super) async fn welcome(steward: Steward, form: Form<Shown>) -> Reply<Option
 }
 
 pub(super) async fn expected(steward: Steward) -> Reply<Vec<Expected>> {
-    Ok(Json(Awaited::read(&steward.0.folder, &steward.0.charter())?.iter().cloned().collect()))
+    Ok(Json(Awaited::read(&steward.0.folder, &steward.draft().await?)?.iter().cloned().collect()))
 }
