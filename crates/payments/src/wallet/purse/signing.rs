@@ -40,10 +40,8 @@ impl Purse {
             self.payer.sign_fence(&mut turn.context());
         } else if self.claims.is_due(turn.now) || self.claims.keeps_appointment(turn, &self.payer, bustle) {
             self.payer.claim(&mut turn.context());
-        } else if self.can_heed(turn) {
-            self.payer.sign_heed(&mut turn.context());
-        } else if self.payer.wants_lease() {
-            self.payer.sign_lease(&mut turn.context());
+        } else {
+            self.sign_heed_or_lease(turn);
         }
         if !self.payer.is_open_number_free() {
             self.account_check.note_signing(turn.now);
@@ -52,8 +50,8 @@ impl Purse {
         }
     }
 
-    /// A request can lack its verdict for as long as another ward is down, and the device must catch up, take over and
-    /// heed its limit meanwhile.
+    /// A request can lack its verdict for as long as another ward is down, and the device must catch up, take over,
+    /// heed its limit and take a lease meanwhile.
     fn keep_up_if_stalled(&mut self, turn: &mut Turn) {
         let lacks_verdict = self.payer.next_to_sign().is_some_and(|(_, keyed)| {
             let verdict = self.payer.verdict(keyed, self.till.bounds(), turn.charter);
@@ -67,10 +65,18 @@ impl Purse {
             self.payer.sign_fence(&mut turn.context());
         } else if is_due {
             self.payer.claim(&mut turn.context());
-        } else if self.can_heed(turn) {
-            self.payer.sign_heed(&mut turn.context());
+        } else {
+            self.sign_heed_or_lease(turn);
         }
         self.claims.note_line_stalled(self.payer.is_open_number_free());
+    }
+
+    fn sign_heed_or_lease(&mut self, turn: &mut Turn) {
+        if self.can_heed(turn) {
+            self.payer.sign_heed(&mut turn.context());
+        } else if self.payer.wants_lease() {
+            self.payer.sign_lease(&mut turn.context());
+        }
     }
 
     /// A payment may need takings that the witnesses can neither prove nor rule out, which can last for

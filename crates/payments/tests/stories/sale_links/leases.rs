@@ -243,3 +243,13 @@ fn a_till_that_cannot_read_its_history_takes_a_lane_of_its_own() {
     exchange.restart_from(handset(ANN), Disk::new());
     assert!(sell_as_ann(&mut exchange) > 16);
 }
+
+#[test]
+fn a_till_takes_a_lease_though_its_own_payment_waits_for_a_check() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, _, it| answers_check(it));
+    exchange.switch_on(handset(VENDOR));
+    let payment = exchange.pay(VENDOR, BEN, 100);
+    sell_under_lease(&mut exchange);
+    assert_eq!(exchange.outcome(payment), None);
+}
