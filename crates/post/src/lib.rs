@@ -70,7 +70,9 @@ pub enum TextError {
     NotOurMember,
     #[error("the recipient is not in the directory: check the name")]
     UnknownRecipient,
-    #[error("another handset has replaced this one: write from that one, or take the account back first")]
+    #[error(
+        "this handset no longer holds the account: its key has been retired, or another handset has taken over"
+    )]
     StoodDown,
 }
 

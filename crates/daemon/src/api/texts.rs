@@ -112,11 +112,11 @@ pub(super) fn key_in_text(
             "recipient: {name} has left the exchange, as far as this handset has heard: if they are back, try again in a few minutes"
         )));
     }
-    let made = write(turn.node, text.clone());
-    if made == Err(TextError::StoodDown.into()) {
-        return Err(Problem(StatusCode::CONFLICT, TextError::StoodDown.to_string()));
-    }
-    made.map_err(|error| Problem::invalid(format!("body: {error}")))?;
+    super::tenure::check_holds(turn.node, text.sender)?;
+    write(turn.node, text.clone()).map_err(|error| {
+        let field = if error == TextError::StoodDown.into() { "sender" } else { "body" };
+        Problem::invalid(format!("{field}: {error}"))
+    })?;
     turn.node.written(id, &text).ok_or_else(|| taken(id))
 }
 
