@@ -48,6 +48,14 @@ The age is rounded up by 64 to 192 s at each hop, so a prompt text over ten hops
 
 A payment needs no new bit: its certificate has its batch's stamp. That is an aggregator's word, so it is shown as the certificate's date beside the time of arrival, and moves no line to another day.
 
+## What it costs
+0.5.0 against this change alone, one run each in valley 5. Payments' own frames are the same in both, so their rows show what luck does.
+
+| day | relay seconds for a text | for a payment | payments' p50 / p99 |
+|---|---|---|---|
+| `market-day` | 0.124 to 0.126 | 0.360 to 0.380 | 77 / 1,819 s to 84 / 2,065 s |
+| `real-day` | 0.157 to 0.157 | 0.407 to 0.399 | 89 / 1,429 s to 82 / 913 s |
+
 ## A second reading of four proofs
 By a model that wrote none of them.
 

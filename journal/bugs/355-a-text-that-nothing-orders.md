@@ -1,5 +1,5 @@
 # 355. A text that nothing orders was never sent, or came out of order in silence
-**State:** the loss ([72](72-overtaken-by-an-earlier-text.md)) is fixed. The order ([38](38-texts-from-old-backups.md), [88](88-two-backups-out-of-order.md)) stays a known issue, and the reader is now told.
+**State:** fixed by [texts by tenure](../texts-by-tenure.md), which also ends the mark. What follows is the earlier view.
 
 ## How it showed
 Random storms of the outside check called a sender's latest text overtaken, and `known.py` excused that in all of them.

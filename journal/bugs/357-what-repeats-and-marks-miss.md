@@ -1,5 +1,5 @@
 # 357. Six cases that repeated and unordered texts still get wrong
-**State:** four are fixed. The fifth is marked, and no rule can do more. The second is [bug 494](494-a-repeated-sale-asked-twice.md).
+**State:** four are fixed. The fifth is a stated limit, and since [texts by tenure](../texts-by-tenure.md) has no mark. The second is [bug 494](494-a-repeated-sale-asked-twice.md).
 
 ## How it showed
 A model, testing the fixes for [355 and 356](README.md) on real processes. Each case repeated twice, and passed without its trigger.

@@ -1,6 +1,6 @@
 # 38. A text came twice after a very old backup, or out of order after a blank handset and then a backup
 
-**State:** partly fixed. What is left, for a disk that is put back by hand, is impossible without trusting a clock.
+**State:** fixed by [texts by tenure](../texts-by-tenure.md). What follows is the earlier view.
 
 ## How it showed
 A backup from over 256 starts ago delivered its unacknowledged text a second time. And when a member wrote from a blank handset and then restored a backup,

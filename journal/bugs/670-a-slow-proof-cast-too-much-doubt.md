@@ -1,5 +1,5 @@
 # 670. A slow proof marked a text that was in order, and let an old one in behind it
-**State:** fixed, but for a needless mark. **Found by** `a_texts_id_with_no_start_is_stored_once…`, which failed now and then, and the outside check's `texts_from_a_blank_handset_and_then_a_backup`.
+**State:** fixed by [texts by tenure](../texts-by-tenure.md). **Found by** `a_texts_id_with_no_start_is_stored_once…`, which failed now and then, and the outside check's `texts_from_a_blank_handset_and_then_a_backup`.
 
 ## How it showed
 - An old disk repeats "Eggs?" and writes "Milk?". Now and then "Milk?" came marked *may be out of order*.

@@ -1,5 +1,5 @@
 # 732. A text that is written just after adding a backup is marked as out of order
-**State:** open. **Found by** a model, testing texts on real processes.
+**State:** fixed by [texts by tenure](../texts-by-tenure.md). **Found by** a model, testing texts on real processes.
 
 ## How it showed
 Ann recovers blank and sends a text. She adds a backup in which an older one waits, and at once writes a third. It arrives in order, and is marked.

@@ -1,5 +1,5 @@
 # 88. Restoring an older backup and then a newer one misordered the inbox
-**State:** partly fixed. The rest, where no relay gave the date, is impossible without trusting a handset's clock. No text is lost from the inbox.
+**State:** fixed by [texts by tenure](../texts-by-tenure.md). What follows is the earlier view.
 
 ## How it showed
 The older backup's texts were listed after the newer one's, if the newer lacked them: they had been deleted, or it was from a replacement. A reply that only the newer backup held could be shown before the text that it answered.

@@ -42,7 +42,7 @@ its fix, its tests, what the fix cost and what is left. [known-issues.md](../../
 | [35](35-hidden-certificate.md) | A till gave a receipt for a payment that it never counted | fixed |
 | [36](36-partial-audits.md) | An audit that had not heard everything accused an honest member, or said that all was in order | fixed |
 | [37](37-texts-in-the-clocks-order.md) | After a clock went back, the page showed texts out of order, or hid a new one | fixed |
-| [38](38-texts-from-old-backups.md) | A text came twice after a very old backup, or out of order after a blank handset and then a backup | partly fixed; the rest is argued to be impossible |
+| [38](38-texts-from-old-backups.md) | A text came twice after a very old backup, or out of order after a blank handset and then a backup | fixed |
 | [39](39-wrong-words.md) | Some answers used the wrong word, or did what they had refused | fixed |
 | [40](40-dates-apart.md) | Relays whose dates parted by 64 s never talked again | fixed |
 | [41](41-never-reached.md) | A handset that could send was never reached | fixed |
@@ -92,7 +92,7 @@ its fix, its tests, what the fix cost and what is left. [known-issues.md](../../
 | [85](85-routine-scrubs.md) | A routine scrub showed a checked balance as unchecked, and its handset as unsettled | fixed |
 | [86](86-overwritten-files.md) | A command that saves a named file overwrote a database, keys or a charter | fixed |
 | [87](87-a-refund-of-nothing.md) | A refund of nothing used up a taking's one refund | fixed |
-| [88](88-two-backups-out-of-order.md) | Restoring an older backup and then a newer one misordered the inbox | partly fixed; the rest is argued to be impossible |
+| [88](88-two-backups-out-of-order.md) | Restoring an older backup and then a newer one misordered the inbox | fixed |
 | [89](89-a-false-first-handset.md) | A payment was released unasked on a handset that had falsely been called the household's first | impossible |
 | [90](90-forged-summaries.md) | One liar that forged senders could pass an old backup as current | fixed |
 | [91](91-passed-payment-paid-twice.md) | A payment that a later one had passed could be paid twice | fixed |
@@ -297,7 +297,7 @@ Not every number is used.
 | [345](345-invented-reason.md) | A restored handset gave a false reason for a refusal | fixed |
 | [346](346-blank-handset-blamed-funds.md) | A blank handset that heard no witness said that it waited for funds | fixed |
 | [347](347-on-its-way-with-no-modem.md) | A text was on its way with no modem | fixed |
-| [355](355-a-text-that-nothing-orders.md) | A text that nothing orders was never sent, or came out of order in silence | the loss ([72](72-overtaken-by-an-earlier-text.md)) is fixed |
+| [355](355-a-text-that-nothing-orders.md) | A text that nothing orders was never sent, or came out of order in silence | fixed |
 | [356](356-a-repeated-text-with-no-start.md) | A text's id, repeated with no `start` after a restore, was stored twice | fixed |
 | [357](357-what-repeats-and-marks-miss.md) | Six cases that repeated and unordered texts still get wrong | partly fixed |
 | [370](370-the-stewards-name-respelled.md) | A no-break space hid the steward in the list of members | fixed |
@@ -443,7 +443,7 @@ Not every number is used.
 | [654](654-second-copies-from-the-desk.md) | The desk sent each amendment to several relays while lower limits waited | fixed |
 | [655](655-texts-by-hand-left-to-chance.md) | Two steps of a text's way by hand rested on one draw | fixed |
 | [656](656-three-doubters-halt-an-account.md) | The swarm's seed 17: three seats gave no report, and an account never paid again | partly fixed |
-| [670](670-a-slow-proof-cast-too-much-doubt.md) | A slow proof marked a text that was in order, and let an old one in behind it | partly fixed |
+| [670](670-a-slow-proof-cast-too-much-doubt.md) | A slow proof marked a text that was in order, and let an old one in behind it | fixed |
 | [671](671-the-feed-hid-a-recovery.md) | After a recovery, a program that followed the feed missed payments and texts | fixed |
 | [672](672-a-lost-disks-tick.md) | `since_tick` gave a recovered till's old takings as new | partly fixed |
 | [673](673-a-date-had-no-open-sales.md) | `/v1/till?date=` had lost its open sales | fixed |
