@@ -64,7 +64,8 @@ async fn a_payment_that_waits_for_its_terms_can_be_released() {
     };
     let (made, released) = tokio::join!(ada.post::<Value>("/v1/payments", &payment), release);
     let released = released.unwrap();
-    assert_eq!((&released["release_asked"], &released["release"]), (&json!(true), &json!("sure")));
+    // With no `start` it may repeat a request that a lost disk has signed.
+    assert_eq!((&released["release_asked"], &released["release"]), (&json!(true), &json!("unsure")));
     assert_eq!(made.unwrap()["id"], 71);
     assert_eq!(get(&ada, "/v1/payments/71").await["release_asked"], true);
 }
