@@ -1,5 +1,5 @@
 # 450. A payment of the last 15 minutes was made though it had been made again elsewhere
-**State:** partly fixed. It is what was left of bugs [221](221-held-requests.md) and 383. A model, reading the rule, added the cases of another sum and of an older takeover.
+**State:** fixed, by [holding by numbers](../tenure.md), which replaced all that is described below. It is what was left of bugs [221](221-held-requests.md) and 383. A model, reading the rule, added the cases of another sum and of an older takeover.
 
 ## How it showed
 Ben was paid twice if Ann's mislaid handset had only just started. Nor was she asked if she had paid him again with a tip, if her replacement's takeover was dated too early, or if it lay in the history behind an older one.

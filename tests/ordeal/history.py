@@ -66,7 +66,7 @@ class History:
         if row["path"].endswith("/release"):
             for request in self.named_by(row):
                 request.release_asked = True
-        if row["path"].endswith(("/release", "/confirm")):
+        if row["path"].endswith(("/release", "/confirm", "/take-back")):
             return
         if row["path"] == "/v1/refunds":
             self.refunds_asked[row["node"]].setdefault((row["sent"]["payer"], row["sent"]["seq"]), row["began"])

@@ -51,10 +51,12 @@ def be_a_client(node, plan, is_over):
                     # An id means nothing to a disk that never saw it, so a client does not repeat it there.
                     if node.disks_lost != disks_lost:
                         break
+                    node.take_back()
                     tries -= node.ask("POST", path, body) is not None
                 time.sleep(LOOK_EVERY_S / 4 if tries else 0)
             plan.pop(0)
         node.look()
+        node.take_back()
         node.answer_held()
         time.sleep(LOOK_EVERY_S)
 

@@ -157,6 +157,17 @@ class Node:
             lists = ("payments", "takings", "texts", "inbox", "balances", *(f"till?since_s=0&member={it}" for it in self.sellers))
             return feed is not None and all(self.ask("GET", f"/v1/{name}") is not None for name in lists)
 
+    def take_back(self):
+        """A handset stands down if it is put back to before its own takeover. It is its members' only one, and they still mean its texts."""
+        with self.talking:
+            if not self.disks_lost or self.name in self.valley.guests:
+                return
+            for held in (it for it in self.ask("GET", "/v1/texts") or [] if it["held"]):
+                self.ask("POST", f"/v1/texts/{held['id']}/confirm")
+            for member in (it["member"] for it in self.ask("GET", "/v1/balances") or [] if it["amount"] is None):
+                if (self.ask("GET", f"/v1/account?member={member}") or {}).get("stood_down"):
+                    self.ask("POST", f"/v1/account/take-back?member={member}")
+
     def answer_held(self):
         """No payment is a second try at another, so the member confirms each that is held, but for a refund that the till may have made."""
         with self.talking:

@@ -87,9 +87,9 @@ def checks_afresh(valley, handset):
 
 @story
 def checks_find_what_nobody_told(valley, ann, bob, cat, spare):
-    """Bob is off while a payer pays him and dies. Cat is deaf while a second handset with her key pays, and is paid."""
-    cat.tap(), cat.restart(), spare.recover(members=["cat"])
-    valley.stage("all are checked", lambda: all(it.is_checked() for it in (ann, bob, cat, spare)))
+    """Bob is off while a payer pays him and dies. Cat is deaf while a guest with her key pays, and she is paid."""
+    cat.tap(), cat.restart(), spare.become_guest("cat")
+    valley.stage("all are checked", lambda: all(it.is_checked() for it in (ann, bob, cat)))
     bob.kill()
     id = ann.pay("bob", 1100)
     valley.stage("the quorum signs", lambda: ann.find("payments", id=id, waiting="receipt"))

@@ -293,11 +293,17 @@ def backups_older_than_the_books(valley, ann, bob, cat):
 
 @story
 def two_tills_with_one_key(valley, ann, sam, spare):
-    """A handset was given up for lost, and is found. The stallholder then has both on the counter."""
-    spare.recover(members=["ann"])
-    valley.stage("both are checked", lambda: ann.is_checked() and spare.is_checked())
+    """A handset was given up for lost, and is found. It stands down until the stallholder takes the account back."""
     pays(valley, sam, "ann", 1000)
-    refunds(valley, ann, 1000), refunds(valley, spare, 1000)
+    spare.recover(members=["ann"])
+    valley.stage("the new one is checked", spare.is_checked)
+    refunds(valley, spare, 1000)
+    valley.stage("the old one stands down", lambda: ann.insist("GET", "/v1/account")["stood_down"])
+    valley.expect("R27", "a replaced handset calls its balance checked", ann.is_checked(), False)
+    spare.kill()
+    ann.insist("POST", "/v1/account/take-back", {})
+    valley.stage("the old one is checked", ann.is_checked)
+    refunds(valley, ann, 1000)
 
 
 @story

@@ -531,6 +531,15 @@ class Handset(Node):
         while not self.valley.is_over.wait(max(LOOK_EVERY_REAL_S, len(self.valley.handsets) / LOOKS_A_SECOND_MAX)):
             self.look()
             self.answer_held()
+            with self.talking:
+                self.take_back()
+
+    def take_back(self):
+        """A handset stands down if it is put back to before its own takeover. Its members take the account back unless they have another."""
+        for member in self.members:
+            has_another = any(it is not self and not it.is_guest and member in it.members for it in self.valley.handsets.values())
+            if self.shown.get((member, "/v1/account"), {}).get("stood_down") and not has_another:
+                self.ask("POST", "/v1/account/take-back", {}, member)
 
     def answer_held(self):
         """The member confirms each held payment, but for one that they have made again or a refund that the till may have made."""

@@ -22,11 +22,16 @@ const asOf = (checked_s, checking) => h("div.spread", {},
   h("small", {}, `The witnesses confirmed it as of ${time(checked_s)}. Later payments count once this handset hears of them.`),
   checking ? h("small", {}, "A check will follow when the air is quiet.") : action("Check now", () => post("/v1/account/check").then(wake), ".plain.small"));
 
-function standing({ balance, currency, checked, checked_s, checking, credit_limit, frozen, departure, set_aside, room, near_limit, radio_answering, troubles, loss }) {
+const replaced = () => h("div.stack", {},
+  h("p.note.bad", { role: "alert" }, "This handset has been replaced. Use the new one, or take your account back. The new one then stops."),
+  action("Use this handset", () => post("/v1/account/take-back").then(wake), ".plain"));
+
+function standing({ balance, currency, checked, checked_s, checking, stood_down, credit_limit, frozen, departure, set_aside, room, near_limit, radio_answering, troubles, loss }) {
   const warning = room ? `You are near your limit. Only ${money(room)} is left to spend.` : "You have reached your limit.";
   return [
+    stood_down && replaced(),
     h("section.card", { "aria-label": "Balance" },
-      h("span.soft", {}, checked ? "Balance" : "Balance, not yet checked"),
+      h("span.soft", {}, checked ? "Balance" : stood_down ? "Balance, out of date" : "Balance, not yet checked"),
       h("p.figure", {}, money(balance), " ", h("small", {}, theirs(currency))),
       h("p.spread", {}, h("span", {}, "Left to spend"), h("span.sum", {}, money(room))),
       h("small", {}, credit_limit ? `Your balance may go down to ${money(-credit_limit)}.` : "Your balance may not go below zero.", set_aside > 0 && ` ${money(set_aside)} is set aside for pending payments.`),
@@ -35,7 +40,7 @@ function standing({ balance, currency, checked, checked_s, checking, credit_limi
     loss && h("div.stack", {}, h("p.note.bad", {}, loss),
       h("a.button.plain", { href: link("restore") }, "Restore a backup"), action("I have read this", () => post("/v1/loss/dismiss"), ".plain")),
     ...(radio_answering ? troubles : []).filter((words) => words !== loss).map((words) => h("p.note.waiting", {}, words)),
-    !checked && h("p.note", {}, "Each time the handset starts, or you ask, it checks this balance with the relays. Until then it may be out of date, but you need not wait."),
+    !checked && !stood_down && h("p.note", {}, "Each time the handset starts, or you ask, it checks this balance with the relays. Until then it may be out of date, but you need not wait."),
     frozen && h("p.note.bad", {}, "The steward has frozen your key, so you cannot pay. Ask them to thaw it, or to move your account to a new one."),
     departure && h("p.note.bad", {}, `You ${departure === "left" ? "have left" : "are leaving"} the exchange, so you can neither pay nor be paid. The steward can undo that.`),
     checked && near_limit && !frozen && !departure && h("p.note.waiting", {}, warning),

@@ -88,7 +88,7 @@ export function payment({ id }) {
     return verdict(tone, heading, amount != null && h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
   };
   const drawChoices = ([chance, isAsked, isTooLate, isHeld, isRefund]) => [
-    isHeld && action("It is still owed: pay it", confirm),
+    isHeld && action(me.account.stood_down ? "Take my account back and pay it" : "It is still owed: pay it", confirm),
     isAsked && isTooLate && h("p.note.waiting", {}, NOT_CANCELLED),
     chance in CANCELLING && (isAsked
       ? h("p.note", {}, CANCELLING[chance])
