@@ -76,7 +76,7 @@ def no_node_dies_or_turns_down_a_sound_request(history):
             refunds = [it.sent for it in history.named_by(row) if "refund_of" in it.sent]
             is_doubtful_refund = any(history.may_repeat_a_refund(row["node"], (it["payee"], it["refund_of"]), row["t"]) for it in refunds)
         # An old image can stand down, and then takes no text or sale until its member takes the account back.
-        if row.get("status") == 409 and history.losses[row["node"]] and "taken over" in str(row.get("answer")):
+        if row.get("status") == 409 and history.losses[row["node"]] and "another handset has" in str(row.get("answer")).lower():
             continue
         if row.get("fault") == "died" or (row.get("status") not in (None, 200, 401) and not is_forgotten_release and not is_doubtful_refund):
             yield str(row)
