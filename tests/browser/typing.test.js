@@ -138,6 +138,14 @@ test.describe("names", () => {
     await ada.getByRole("searchbox").press("Enter");
     expect.soft(new URL(ada.url()).hash, "her own name does not pick Adam").toBe("#/pay");
     expect.soft((await valley.api("Ada", "/v1/statement?search=ed")).body.lines).toMatchObject([{ with: "Ed" }]);
+    await tab(ada, "Home");
+    await follow(ada, "Statement");
+    await ada.getByLabel("Find a name").fill("Ed");
+    await expect(listed(ada)).toHaveText(["Ed"]);
+    await follow(ada, "Ed");
+    await expect(heading(ada, "Payment")).toBeVisible();
+    await ada.goBack();
+    await expect(listed(ada), "Back keeps the search").toHaveText(["Ed"]);
     await expect(valley.cli("Ada", ["pay", "niall o’dwyer", "1"])).rejects.toThrow(`write it as "Niall O'Dwyer"`);
     await expect(valley.cli("Ada", ["pay", "asa", "1"])).rejects.toThrow(`write it as "Åsa"`);
   });

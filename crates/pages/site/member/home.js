@@ -74,9 +74,10 @@ export function home() {
 }
 
 export function statement({ shelf }) {
-  const wanted = { limit: PAGE_LINES, search: "", shelf };
+  // Whoever comes back from a line finds the list as they left it.
+  const wanted = { limit: PAGE_LINES, search: "", shelf, ...history.state };
   const want = (more) => {
-    Object.assign(wanted, more);
+    history.replaceState(Object.assign(wanted, more), "");
     wake();
   };
   const lines = h("ul.rows", { "data-empty": "No payments." });
@@ -89,7 +90,7 @@ export function statement({ shelf }) {
     body: [
       shelf && asSaved(),
       action("Export as CSV", () => exportStatement("statement.csv", { shelf }), ".plain"),
-      field("Find a name", { type: "search", oninput: (event) => want({ search: event.target.value }) }),
+      field("Find a name", { type: "search", value: wanted.search, oninput: (event) => want({ search: event.target.value }) }),
       lines,
       older,
       unlisted,

@@ -32,6 +32,7 @@ function keypad() {
   let sale = null;
   price.oninput = () => {
     sale = null;
+    price.form.querySelector(".problem").textContent = "";
     sum.textContent = sumSoFar(price.value);
   };
   const key = (sign) => {
@@ -66,7 +67,7 @@ const MAY_BE_INCOMPLETE = "This total may be short: the handset may have no reco
 function waitingSale({ id, number, server, amount, customer, order_from, may_be_paid, owed, at_s }) {
   const who = order_from ?? customer;
   return h("li", {}, h("a", { href: link("sale", { id }) }, h("span.sum", {}, money(amount)), h("small", {}, who ? theirs(who) : time(at_s)),
-    h("small.whole", {}, `No. ${shortNumber(number)}`), server && h("small", {}, theirs(server)),
+    h("small.whole", {}, h("span.unseen", {}, "Sale "), shortNumber(number)), server && h("small", {}, theirs(server)),
     (order_from || may_be_paid) && h("small.ordered", {}, may_be_paid ? "May be paid" : "Order in hand"),
     owed < amount && h("small.ordered", {}, `Only ${money(amount - owed)} paid`)));
 }
