@@ -51,6 +51,16 @@ test("a member who has left is told so, and the desk signs nothing more for them
   await expect((await valley.open("Edith")).getByText("You have left the exchange")).toBeVisible();
 });
 
+test("an import's preview names the limits that change, and a village that does not", async ({ valley }) => {
+  const desk = await openDesk(valley, "members");
+  await desk.getByText("Admit many").click();
+  await desk.getByLabel("Or paste the rows").fill("name,village,limit\nBruno,Nowhere,50\nEdith,,15000000\nAda,,200");
+  await press(desk, "Preview");
+  await expect(desk.getByRole("status").getByRole("paragraph")).toHaveText([
+    /2 changed, and 1 left/, /“Edith” goes from 200.00 to 15000000.00. The highest so far is/, /“Bruno” goes from 200.00 to 50.00.$/, /village cannot be changed.*“Bruno”/]);
+  await inspect(desk, "steward-import-preview");
+});
+
 test("naming a deputy cannot hand over, and a handover takes more than a tap", async ({ valley }) => {
   const { slip } = JSON.parse(await valley.cli("Ada", ["keys", "steward", "--json"]));
   const desk = await openDesk(valley, "log");

@@ -171,9 +171,21 @@ test("a stolen handset is frozen, and its member moves their account to a new on
   await press(ada, "My handset was stolen");
   await ada.getByLabel("Recovery words").fill(words);
   await press(ada, "Make the slip");
-  const steward = await valley.open("Sam", "move", DESK);
-  await steward.getByLabel("Proof").fill(await ada.getByLabel("Your slip").inputValue());
-  await press(steward, "Move the account");
+  const steward = await valley.open("Sam", "member?name=Bruno", DESK);
+  const giveSlip = async () => {
+    await follow(steward, "Move an account to a new key");
+    await steward.getByLabel("Proof").fill(await ada.getByLabel("Your slip").inputValue());
+    await steward.getByRole("main").getByRole("button").click();
+  };
+  await giveSlip();
+  await expect(problem(steward)).toContainText("the account of Ada, and not of Bruno");
+  await tab(steward, "Members");
+  await follow(steward, "Ada");
+  await giveSlip();
+  await expect(steward.getByText("This moves the account of Ada")).toBeVisible();
+  await inspect(steward, "steward-move");
+  expect((await valley.api("Sam", "/v1/steward")).body.amendments).toHaveLength(1);
+  await press(steward, "Move the account of Ada");
   await handOver(steward, ada, words);
   await expect(heading(ada, "Your account is ready")).toBeVisible();
   await expect(ada.locator(".figure")).toHaveText("20.00");

@@ -14,6 +14,7 @@ export const lost = () => ({
     h("ol.steps", {},
       h("li", {}, h("strong", {}, "If it may have been stolen,"), " ask the steward to freeze your key now."),
       h("li", {}, h("strong", {}, "Get a blank handset"), " from the steward, and switch it on."),
+      h("li", {}, h("strong", {}, "If you joined after the founding, or have had a new key,"), " also ask the steward for today’s charter. It is a file, which you give to the blank handset under “The steward gave me a file”."),
       h("li", {}, h("strong", {}, "Type your recovery words"), " into it. Whoever shared the old one does the same, then or later."),
       h("li", {}, h("strong", {}, "Wait a few minutes."), " It finds your balance, and ends any payment that was half done. Do not make that payment again until then.")),
   ],

@@ -112,7 +112,7 @@ export async function member({ name }) {
     show(freezing, [frozen && own.findLast(({ kind }) => kind === "freeze"), desk.radio_answering], ([freeze]) => [
       h("div", {}, aboutFreezing(freeze)),
       action(frozen ? "Thaw" : "Freeze", () => amend("freeze", { member: name, frozen: !frozen }), frozen ? ".plain" : ".danger"),
-      h("a", { href: link("move") }, "Move an account to a new key"),
+      h("a", { href: link("move", { name }) }, "Move an account to a new key"),
     ]);
     show(opening, [found.opening], () => own.some(({ kind }) => kind === "admit" || kind === "join") && aboutOpening(found, all, expected));
     show(body, [left, !leaving], () => (left ? gone : [leaving && h("p.note.waiting", {}, "They are leaving."), awaited, limit, freezing, opening, others]));
@@ -120,14 +120,24 @@ export async function member({ name }) {
   return { title: theirs(name), back: link("members"), tab: "members", body, refresh };
 }
 
-export const move = () => ({
-  title: "Move to a new key",
-  back: link("members"),
-  tab: "members",
-  body: [
-    h("p", {}, "The member makes the proof from their own recovery words, so neither you nor a thief can move an account. The move ends any freeze."),
-    form((typed) => amend("move", typed),
-      field("Proof", { name: "proof", ...SLIP, autofocus: true }, "It begins with “move:”, and says whose account it is."),
-      h("button", {}, "Move the account")),
-  ],
-});
+/** With a `name`, it moves no other account. It says whose the proof is before anything is signed. */
+export function move({ name }) {
+  const asking = h("div.stack", { role: "status" });
+  async function check({ proof }) {
+    asking.replaceChildren();
+    const { member } = await post("/v1/steward/mover", { proof, member: name });
+    asking.replaceChildren(
+      h("p.note", {}, "This moves the account of ", h("strong", {}, theirs(member)), " to a new key. Their present handset will stop working."),
+      action(h("span", {}, "Move the account of ", theirs(member)), () => amend("move", { proof, member }), ".danger"));
+    asking.scrollIntoView({ block: "nearest" });
+  }
+  const checking = form(check,
+    field("Proof", { name: "proof", ...SLIP, autofocus: true, oninput: () => asking.replaceChildren() }, "It begins with “move:”."),
+    h("button.plain", {}, "Continue"));
+  return {
+    title: "Move to a new key",
+    back: name ? link("member", { name }) : link("members"),
+    tab: "members",
+    body: [h("p", {}, "The member makes the proof from their own recovery words, so neither you nor a thief can move an account. The move ends any freeze."), checking, asking],
+  };
+}

@@ -1,5 +1,6 @@
 //! Admitting many members, and changing many limits, from one spreadsheet.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -9,7 +10,7 @@ use axum::extract::Query;
 use axum::extract::rejection::{BytesRejection, QueryRejection};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::Change;
-use harrow_charter::{Charter, MemberId};
+use harrow_charter::{Amount, Charter, MemberId};
 use harrow_sheet::members::{APPLICATION, LIMIT, NAMES, VILLAGE};
 use harrow_sheet::{Import, Row, Sheet};
 use harrow_steward::desk::Task;
@@ -19,7 +20,10 @@ use super::admitting::Register;
 use super::forms::Admission;
 use super::{Steward, check_present, slip};
 use crate::api::{Problem, Reply};
-use crate::names::{Names, spelling};
+use crate::money::show;
+use crate::names::{Names, letters, spelling};
+
+const LIMITS_NAMED_MAX: usize = 10;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -59,7 +63,7 @@ fn plan(file: &[u8], mut charter: Charter, mut register: Register) -> Result<(Im
     let vacant = charter.openings.iter().map(|it| it.0).filter(|&it| !charter.is_member(it));
     let unjoined =
         BTreeMap::from_iter(vacant.map(|it| (charter.account_name(it), charter.member(it).credit_limit)));
-    let mut seen = BTreeSet::new();
+    let (mut seen, mut movers, before) = (BTreeSet::new(), Vec::new(), charter.clone());
     let (changes, mut import) = sheet.convert_each(|row| {
         let name = row.name()?;
         in_sheet
@@ -73,6 +77,14 @@ fn plan(file: &[u8], mut charter: Charter, mut register: Register) -> Result<(Im
                     seen.insert(member),
                     "“{name}” is on an earlier line too, under another of their names"
                 );
+                let (village, home) =
+                    (row.optional(VILLAGE), charter.handset(charter.member(member).handset).home);
+                let site = charter.survey.site(home);
+                if !village.is_empty()
+                    && ![&site.name, &site.village].iter().any(|it| letters(it) == letters(&village))
+                {
+                    movers.push(name);
+                }
                 new_limit(row, member, &charter)?
             }
             None if row.optional(APPLICATION).is_empty()
@@ -88,7 +100,41 @@ fn plan(file: &[u8], mut charter: Charter, mut register: Register) -> Result<(Im
     import.unchanged = changes.iter().filter(|it| it.is_none()).count();
     import.added = changes.iter().filter(|it| matches!(it, Some(Change::Admit { .. }))).count();
     import.updated = changes.len() - import.unchanged - import.added;
-    Ok((import, changes.into_iter().flatten().collect()))
+    let changes = Vec::from_iter(changes.into_iter().flatten());
+    import.notes.extend(highest_limits(&changes, &before));
+    import.notes.extend(movers.first().map(|first| {
+        let count = movers.len();
+        format!("A member's village cannot be changed, so it is left as it is on {count} of the lines, such as that of “{first}”.")
+    }));
+    Ok((import, changes))
+}
+
+/// The highest of the limits that these changes set, in sentences. A slip of the hand is likeliest to be among them.
+fn highest_limits(changes: &[Change], charter: &Charter) -> Vec<String> {
+    let highest = charter.directory().map(|(_, member)| member.credit_limit).max().unwrap_or(Amount::ZERO);
+    let limits = changes.iter().filter_map(|change| match change {
+        &Change::Limit { member, limit } => {
+            let old = charter.member(member);
+            Some((
+                limit,
+                format!(
+                    "The limit of “{}” goes from {} to {}.",
+                    old.name,
+                    show(old.credit_limit),
+                    show(limit)
+                ),
+            ))
+        }
+        Change::Admit { name, limit, .. } if *limit > highest => {
+            Some((*limit, format!("“{name}” is admitted with a limit of {}.", show(*limit))))
+        }
+        _ => None,
+    });
+    let mut limits = Vec::from_iter(limits);
+    limits.sort_by_key(|&(limit, _)| Reverse(limit));
+    let warning = format!(" The highest so far is {}.", show(highest));
+    let words = |(limit, words): (Amount, String)| if limit > highest { words + &warning } else { words };
+    limits.into_iter().take(LIMITS_NAMED_MAX).map(words).collect()
 }
 
 fn new_limit(row: &Row, member: MemberId, charter: &Charter) -> Result<Option<Change>> {
