@@ -180,6 +180,17 @@ test("the page will not pay nothing, or oneself", async ({ valley }) => {
   expect((await valley.api("Ada", "/v1/payments")).body).toEqual([]);
 });
 
+test("a payment that the funds do not cover sets nothing aside", async ({ valley }) => {
+  await valley.cli("Ada", ["pay", "Bruno", "3.20", "--wait"]);
+  await valley.mischief({ do: "cut", villages: ["Harrow"] });
+  await valley.cli("Ada", ["pay", "Bruno", "500"]);
+  const ada = await valley.open("Ada");
+  await expect(ada.getByRole("link", { name: "500.00" })).toContainText("Pending");
+  const words = await ada.getByRole("region", { name: "Balance" }).textContent();
+  expect([words.includes("Left to spend196.80"), words.includes("set aside")]).toEqual([true, false]);
+  await inspect(ada, "home-not-covered");
+});
+
 test("a cancel that has failed says so on the payment's page, and on Home until it is read", async ({ valley, context }) => {
   await valley.cli("Ada", ["pay", "Bruno", "4.50", "--wait"]);
   // Whether a signed payment's cancel fails depends on which relays had voted, so the handset's answer is changed to say so.

@@ -6,7 +6,7 @@ import { money, readMoney } from "../shared/format.js";
 import { link } from "../shared/shell.js";
 import { me, stateBadge, time } from "./me.js";
 
-/** @typedef {import("./paid.js").Made & { refunded?: number }} Made */
+/** @typedef {import("./paid.js").Made} Made */
 /** @typedef {{ body: string, at_s: number, written_s?: number | null, progress?: string }} Text */
 /** @typedef {ReturnType<typeof standingOf>} Standing */
 
@@ -33,7 +33,7 @@ export function standingOf({ body, at_s, written_s }, heard, payments) {
   const isFromBefore = (/** @type {Made} */ made) => made.keyed_s < at_s && at_s <= now_s;
   const forSale = standing.filter((made) => made.sale === Number(sale));
   const parts = forSale.filter((made) => !isFromBefore(made) || made.keyed_s >= at_s - SALE_LIFE_S);
-  const given = parts.reduce((sum, made) => sum + made.amount - (made.refunded ?? 0), 0);
+  const given = parts.reduce((sum, made) => sum + made.amount - made.refunded, 0);
   const byOthers = Math.max(0, ...heard.map((words) => words.match(OTHERS_PAID)).map((it) => (it?.[2] === sale ? readMoney(it[1]) : 0)));
   return {
     note, sale, given,
