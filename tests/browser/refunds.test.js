@@ -43,7 +43,5 @@ test("a request keeps its button while a refunded part leaves some of it owed", 
   expect((await valley.api("Bruno", "/v1/sales/1")).body).toMatchObject({ owed: 400 });
   const log = (await valley.open("Hugo", "chat?name=Bruno")).getByRole("log");
   await expect(log).toContainText("Your payments for this sale");
-  const buttons = await log.getByRole("link", { name: /^Pay / }).count();
-  test.fail();
-  expect(buttons).toBe(1);
+  expect(await log.getByRole("link").allTextContents()).toEqual(["Pay 4.00"]);
 });
