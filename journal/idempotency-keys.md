@@ -27,5 +27,5 @@ Payments, texts, sales and refunds pass it by. Their `id` also survives a replac
 
 ## Limits
 
-The last 100 answers are kept. If request A's answer is lost, B is then done on the same path, and A is typed again, A is done twice.
+The last 100 answers are kept, and a page keeps a key for a day. If request A's answer is lost, B is then done on the same path, and A is typed again, A is done twice.
 A replay says so on the page, since someone else may have undone the request meanwhile.

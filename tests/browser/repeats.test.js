@@ -53,6 +53,18 @@ test("another request after a lost answer is done", async ({ valley }) => {
   expect((await desk(valley)).amendments).toMatchObject([{ count: 10 }, { count: 3 }]);
 });
 
+test("the same request a week after a lost answer is done", async ({ valley, context }) => {
+  await deskIsReady(valley);
+  const sam = await valley.open("Sam", "room", "/site/steward/");
+  await loseAnswer(sam, "/v1/steward/room");
+  await press(sam, "Make room");
+  await expect(problem(sam)).toContainText("safe to try again");
+  await context.clock.setFixedTime(Date.now() + 7 * 86_400_000);
+  await press(sam, "Make room");
+  await expect(heading(sam, "Log")).toBeVisible();
+  await expect.poll(async () => (await desk(valley)).amendments).toHaveLength(2);
+});
+
 test("a new PIN whose answer is lost is set by another tap", async ({ valley }) => {
   const ada = await valley.open("Ada", "pin");
   await choosePin(ada, "2468", "Set PIN");

@@ -30,6 +30,9 @@ const CONFLICT = 409;
 /** That of a request whose idempotency key was another's. */
 const KEY_TAKEN = 412;
 
+/** After this the same request is no retry, but next week's notice or next month's audit. */
+const KEY_LIFE_MS = 24 * 3600_000;
+
 /** `status` is 0 if the node did not answer. */
 export class Refusal extends Error {
   constructor(status, words) {
@@ -108,8 +111,9 @@ async function postOnce(path, body) {
       throw refusal;
     }
   }
-  const fresh = () => `${freshId()}-${freshId()}-${freshId()}`;
-  return send(localStorage.getItem(place) ?? fresh()).catch((refusal) => (refusal.status === KEY_TAKEN ? send(fresh()) : Promise.reject(refusal)));
+  const fresh = () => `${Date.now()}-${freshId()}-${freshId()}-${freshId()}`;
+  const kept = localStorage.getItem(place);
+  return send(Math.abs(Date.now() - parseInt(kept)) < KEY_LIFE_MS ? kept : fresh()).catch((refusal) => (refusal.status === KEY_TAKEN ? send(fresh()) : Promise.reject(refusal)));
 }
 
 /** A file is sent as it is, and anything else as JSON. */
