@@ -125,11 +125,12 @@ test("a command's id is paid once, on an old disk and on a blank one", async ({ 
   expect((await valley.api("Edith", "/v1/takings")).body).toHaveLength(2);
 });
 
-test("a command with no id pays the usual sum unasked on a blank handset", async ({ valley }) => {
+test("a command with no id pays the usual sum unasked on a blank handset that has read the history", async ({ valley }) => {
   const { start } = (await valley.api("Ada", "/v1/status")).body;
   await valley.api("Ada", "/v1/payments", { id: 1, payee: "Edith", amount: 500, start });
   await expect.poll(() => valley.cli("Ada", ["payments"])).toContain("completed");
   await restart(valley, null);
+  await expect.poll(() => valley.cli("Ada", ["account"])).toContain("Ada: -5.00");
   expect(await valley.cli("Ada", ["pay", "Edith", "5", "--wait"])).toContain("completed");
   expect((await valley.api("Edith", "/v1/takings")).body).toHaveLength(2);
 });

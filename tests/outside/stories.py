@@ -181,7 +181,7 @@ def old_copy_splits_five_witnesses(valley, ann):
 
 @story
 def lost_handset_is_used_again(valley, ann, spare):
-    """Its finder pays with it, while the owner's new handset is out of reach."""
+    """Its finder confirms a payment on it, while the owner's new handset is out of reach. The owner takes the account back."""
     pays(valley, ann, "bob", 1000)
     ann.kill()
     spare.recover(members=["ann"])
@@ -192,6 +192,8 @@ def lost_handset_is_used_again(valley, ann, spare):
     pays(valley, ann, "bob", 2000)
     ann.kill()
     spare.resume()
+    valley.stage("the new handset stands down", lambda: spare.insist("GET", "/v1/account")["stood_down"], hours=6)
+    spare.insist("POST", "/v1/account/take-back", {})
     valley.sleep(6 * HOUR)
 
 
