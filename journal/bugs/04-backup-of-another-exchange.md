@@ -1,5 +1,5 @@
 # 04. A backup of another exchange was accepted, and paid and wrote to the wrong members
-**State:** partly fixed. It is fixed for every backup that is made from now on, for every exchange that is founded from now on, and for an older backup that holds a certificate or an amendment, or whose owner has another number. For the rest no fix is possible.
+**State:** fixed. A backup that names no exchange now goes [on a shelf](../shelves.md), so nothing in it is sent. What follows is from before that.
 
 ## How it showed
 An exchange was founded again with the same words and its members in another order. A backup from the first was restored, and its pending payment and text went to whoever now had the payee's number.

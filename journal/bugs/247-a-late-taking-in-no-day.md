@@ -12,10 +12,10 @@ Only a till that knows of a lost disk or another handset does so, and only for s
 
 ## Tests
 `a_payment_that_was_made_last_night…` and the seeded test in `till_day/books.rs`.
-`a_replacement_till_counts_a_payment…` passes since any stamp of the date on which a taking came counts. What remains is expected to fail in `a_till_whose_rollback_goes_unnoticed…`.
+`a_replacement_till_counts_a_payment…` passes since any stamp of the date on which a taking came counts. `a_till_whose_rollback_goes_unnoticed…` passes since a till that has rung up sales signs a void as its day ends.
 
 ## Cost
-A till whose rollback nobody notices counts the forgotten days' takings today, as *paid earlier*. A replacement that has just started still leaves out a payment by name that is falsely stamped with a later date, since an old one may be.
+That is one order a day for each stall. A member with no sales signs none, and if nobody notices their disk's rollback it counts the forgotten days' takings today, as *paid earlier*. A replacement that has just started still leaves out a payment by name that is falsely stamped with a later date, since an old one may be.
 
 ## Why no rule mends an unnoticed rollback
 Take two histories. In one the till is switched off on Monday, Ann pays it, and her handset dies. In the other it stays on, takes her payment and is cashed up, her handset dies, and Monday morning's image is put back.
