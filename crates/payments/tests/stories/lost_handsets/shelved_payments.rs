@@ -4,13 +4,18 @@ use harrow_base::RequestId;
 use harrow_base::disk::Disk;
 use harrow_ledger::wallet::crossing::Shelved;
 use harrow_payments::wallet::Outcome::{Completed, Released};
-use harrow_payments::wallet::{PaidFor, PayError};
+use harrow_payments::wallet::{Outcome, PaidFor, PayError};
 
 use crate::exchange::*;
 
 fn pay_again(exchange: &mut Exchange, request: RequestId, shelf: &Disk) -> Result<(), PayError> {
     let shelved = Shelved::load(request, shelf).unwrap().expect("it was waiting");
     exchange.with_wallet(ANN, |wallet, turn| wallet.pay_shelved(turn, request, shelved))
+}
+
+/// On the handset in hand, whatever a lost one showed.
+fn outcome(exchange: &mut Exchange, request: RequestId) -> Option<Outcome> {
+    exchange.wallet(ANN).payments().into_iter().find(|it| it.request == request)?.outcome
 }
 
 /// Ann's disk is saved with two payments of 800 to Ben waiting. Her orders bear no id unless she has restarted.
@@ -39,13 +44,13 @@ fn it_is_paid_once_whether_or_not_the_lost_handset_went_on_to_pay_it() {
         exchange.settle();
         assert_eq!(pay_again(&mut exchange, request, &shelf), Err(PayError::NumberReused));
         let due = if was_paid { before } else { before + 800 };
-        assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), due));
+        assert_eq!((outcome(&mut exchange, request), exchange.balance(BEN)), (Some(Completed), due));
 
         // The next handset has the shelf too, and no record of that.
         exchange.settle_from(ANN, Disk::new());
         pay_again(&mut exchange, request, &shelf).unwrap();
         exchange.settle();
-        assert_eq!(exchange.balance(BEN), due, "{has_restarted} {was_paid}");
+        assert_eq!((outcome(&mut exchange, request), exchange.balance(BEN)), (Some(Completed), due));
     }
 }
 
@@ -63,7 +68,7 @@ fn it_is_held_if_the_member_has_made_it_again_by_hand() {
         pay_again(&mut exchange, request, &shelf).unwrap();
         exchange.wait_s(3600);
         exchange.answer(handset(ANN), &[], &[request]);
-        assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Released), before));
+        assert_eq!((outcome(&mut exchange, request), exchange.balance(BEN)), (Some(Released), before));
     }
 }
 
