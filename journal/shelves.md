@@ -10,7 +10,7 @@ handset's dropped the statement lines that the handset had read from the history
 |---|---|
 | Mend each corner | The fix for 725 broke seed 68 of the day book's random test, and was undone |
 | Refuse a backup on a handset in use | It loses notes and sales that exist nowhere else |
-| Keep the other disk whole, and read-only | Chosen. `merging.rs`, `timeline.rs` and the merges in `book.rs` and `cursors.rs` went: about 570 lines, and two tables |
+| Keep the other disk whole, and read-only | Chosen. `merging.rs`, `timeline.rs` and the merges in `book.rs` and `cursors.rs` went: about 570 lines, and two tables. The shelf, its routes and the changes to the days below took more than that, so the tree is no shorter |
 
 ## What was decided on the way
 - **A shelf lies among the live rows,** behind a prefix. Backups, salvage and the store's one transaction then cover it with no code of their own. The price is that a start reads it into memory for a moment.
@@ -20,6 +20,9 @@ handset's dropped the statement lines that the handset had read from the history
 - **A certificate crosses as backfill would bring it,** with a new tick and no link. With tick 0 it would be no news to a follower, but a sale that waits in the live backup would then be called unpaid, though it was paid on the other disk.
 - **The replaced disk's cursors are marked void.** Without that, a follower of a blank handset whose clock was behind was told of old lines again. A test of the old merge caught it.
 - **A waiting payment is made again under its old mark and binding,** and traced from the shelf's next number. A new request under the same id would have had another mark, and an order with no id can be recognised only by its binding.
+
+With 20,000 takings, 2,000 payments and 120,000 texts (`examples/history`, a development build on a busy machine, one run), shelving a backup of 17 MB took 2.8 s of processor time, and making it live 3.1 s.
+A page of the shelf's till took 208 ms and of the live one 65 ms. The shelf's is drawn off the node's thread, and its machine is not cached, since it is seldom read and would hold its memory.
 
 ## A recovered till's days
 A stall took 160 payments and refunded one, and was recovered at 23:40. Refunds come back in minutes and takings over hours, so midnight saved the refund as *earlier*, and the taking then counted in the next day. 72 to 99 of yesterday's takings were in *Today*.

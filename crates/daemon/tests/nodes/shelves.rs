@@ -2,15 +2,21 @@
 
 use std::fs;
 
-use harrow_base::Time;
 use harrow_base::disk::{Disk, Shelf, Table, Writes};
+use harrow_base::{RequestId, Time};
+use harrow_charter::MemberId;
 use harrow_daemon::format::{self, FORMAT, Step};
-use harrow_daemon::{Client, ClientError, Store, Visit, run_handset};
+use harrow_daemon::{Client, ClientError, Store, Visit, backup, run_handset};
 use harrow_ledger::papers::{Deed, Order};
+use harrow_ledger::wallet::Keyed;
+use harrow_node::rows::{self, Placed};
+use harrow_node::{Handset, Node};
 use serde_json::{Value, json};
 
 use crate::exchanges::Exchange;
-use crate::support::start;
+use crate::support::{rows_of, start};
+
+const PAYMENTS: u8 = 0x20;
 
 /// That handset with a new disk, and the backup that 0.5.0 made of its old one.
 async fn emptied(exchange: &Exchange, name: &str) -> (Client, Vec<u8>) {
@@ -123,4 +129,41 @@ fn a_later_format_rewrites_the_shelves_too() {
     shelf.put(&mut rows, &Disk::from_iter([([0x20], [1])]));
     let upgraded = format::upgrade(rows, FORMAT, &[step]).unwrap();
     assert_eq!(shelf.rows(&upgraded), Disk::from_iter([([0x20], [2])]));
+}
+
+#[test]
+fn a_damaged_wallet_costs_no_shelf_and_a_damaged_shelf_no_wallet() {
+    let mut rows = rows_of(&Exchange::unpack("15-market").folder("bob"));
+    let (shelf, saved) = (Shelf { rank: 0, owner: 1, id: 7 }, rows.clone());
+    shelf.put(&mut rows, &saved);
+    for (broken, keeps_payments) in [(PAYMENTS, false), (Shelf::TABLES[1], true)] {
+        let mut kept = Handset::salvage(rows.clone(), &[broken].into(), true);
+        assert_eq!(
+            (shelf.rows(&kept) == saved, !kept.take_table(PAYMENTS).is_empty()),
+            (true, keeps_payments)
+        );
+    }
+}
+
+#[test]
+fn a_members_own_words_open_their_wallet_and_not_a_housemates() {
+    const TICKS: Table<MemberId, u64> = Table::new(0x28);
+    let (seeds, mut rows) = ([(MemberId(1), [1; 32]), (MemberId(2), [2; 32])], Disk::new());
+    seeds.iter().for_each(|(member, _)| TICKS.insert(&mut rows, member, &700));
+    let file = backup::seal(&rows, [9; 16], &seeds.into()).unwrap();
+    let opened = backup::open(file, [9; 16], &[(MemberId(2), vec![[2; 32]])].into()).unwrap();
+    assert_eq!(TICKS.load(&opened.rows), Ok(vec![(MemberId(2), 700)]));
+}
+
+#[test]
+fn a_wallet_whose_request_has_a_housemates_id_is_shelved_and_replaces_nothing() {
+    const REQUESTS: Table<RequestId, Keyed> = Table::new(PAYMENTS);
+    let backup = rows_of(&Exchange::unpack("15-market").folder("bob"));
+    let (id, mut keyed) = REQUESTS.load::<Vec<_>>(&backup).unwrap().remove(0);
+    let (bob, mut disk) = (keyed.purchase.payer, Disk::new());
+    keyed.purchase.payer = MemberId(bob.0 + 1);
+    REQUESTS.insert(&mut disk, &id, &keyed);
+    let (housemates, placed) = (disk.clone(), rows::add_backup(&mut disk, backup, true).unwrap());
+    assert!(matches!(placed[..], [(member, Placed::Shelved(Some(_)))] if member == bob), "{placed:?}");
+    assert_eq!(disk.take_table(PAYMENTS), housemates);
 }
