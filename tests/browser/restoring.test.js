@@ -336,7 +336,7 @@ test("a refused refund of the rest shows no sum on a recovered till", async ({ v
   await expect.poll(() => refund("--id", "77")).toMatchObject({ state: "refused", amount: 700 });
   await lose(valley, "Bruno");
   await recover(valley, "Bruno");
-  await bruno("pay", "Ines", "1", "--wait");
+  await bruno("pay", "Edith", "1", "--wait");
   await expect.poll(() => bruno("takings")).toContain("Hugo");
   await expect.poll(async () => (await refund("--id", "77")).state).toBe("refused");
   expect(await refund("--id", "77")).toMatchObject({ amount: null });

@@ -20,7 +20,7 @@ import { stateBadge, time } from "./me.js";
 function waitingPayment(shelf, { id, payee, amount, note, made_again }) {
   const again = async () => go("payment", { id: (await post(`/v1/shelves/${shelf}/payments/${id}/again`)).id });
   return h("div.stack", {},
-    h("p", {}, `${money(amount)} to `, theirs(payee), note && [" · ", theirs(note)], " was waiting to go."),
+    h("p", {}, `This was waiting to go: ${money(amount)} to `, theirs(payee), note && [" · ", theirs(note)]),
     made_again
       ? h("a.spread", { href: link("payment", { id: made_again.id }) }, "It is among this handset’s payments", stateBadge(made_again.state))
       : action("Pay it, unless it was paid", again, ".plain"));
