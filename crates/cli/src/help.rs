@@ -9,7 +9,7 @@ use clap::error::{ContextKind, ContextValue, ErrorKind};
 /// A command that is not named here comes last, under "Other". One that this build lacks is left out.
 const GROUPS: [(&str, &str); 8] = [
     ("Paying", "pay confirm release payments takings balance account statement witnesses"),
-    ("Texts", "text inbox sent archive delete-texts directory refresh notices"),
+    ("Texts", "text confirm-text inbox sent archive delete-texts directory refresh notices"),
     ("Keeping a stall", "sell code cancel-sale till end-day refund receipt verify"),
     ("Your handset", "open pair phones unpair pin backup recover shelf pay-again"),
     ("Running a node", "keys relay handset status link-test"),

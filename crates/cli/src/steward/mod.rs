@@ -90,7 +90,7 @@ enum Command {
         proof: String,
         /// Refuse the slip unless it is this member's
         #[arg(long, value_name = "NAME")]
-        member: Option<String>,
+        account: Option<String>,
         #[command(flatten)]
         desk: Handset,
     },
@@ -237,8 +237,8 @@ async fn work(command: Command) -> Result<()> {
         Command::Freeze { name, undo, desk } => {
             desk.post("/v1/steward/freeze", &Freeze { member: name, frozen: !undo }, wording::entry).await
         }
-        Command::Move { proof, member, desk } => {
-            desk.post("/v1/steward/move", &NewKey { proof, member }, wording::entry).await
+        Command::Move { proof, account, desk } => {
+            desk.post("/v1/steward/move", &NewKey { proof, member: account }, wording::entry).await
         }
         Command::Replace { relay, card, desk } => {
             desk.post("/v1/steward/replace", &Replacement { relay, card }, wording::entry).await

@@ -101,6 +101,14 @@ async fn assert_it_opens_whole(archive: &str) {
     }
     // 0.5.0 listed Eve's recovered payment in the open day. It has a day of its own date now.
     losses.retain(|it| archive != "15-closings" || !it.starts_with("eve: till?since_s=0.days was"));
+    // The desk's last change had not left it. It now waits in the queue, where no relay is behind for lacking it.
+    let queued = [
+        ".report.behind was 1, and is 0",
+        r#".health.tone was "waiting", and is "quiet""#,
+        r#".health.words was "Report awaited", and is "No news yet""#,
+        r#"answered.", and is "It cannot leave the desk until five relays of the steward's ward have noted it.""#,
+    ];
+    losses.retain(|it| !(it.starts_with("sam: steward") && queued.iter().any(|end| it.ends_with(end))));
     assert!(losses.is_empty(), "{losses:#?}");
 
     let (charter, mut disks) = (exchange.folder("r0").charter().unwrap(), Vec::new());
