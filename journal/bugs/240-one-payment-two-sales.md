@@ -1,5 +1,5 @@
 # 240. One payment paid a sale at each of two tills (bugs 30 and 117, K9)
-**State:** fixed, unless two tills draw the same number. **Found by** `a_payment_that_one_of_two_tills…`, which was expected to fail, and by a model reading the journal.
+**State:** fixed: [no two sales have one number](../leases.md). The rest of this page is from before that. **Found by** `a_payment_that_one_of_two_tills…`, which was expected to fail, and by a model reading the journal.
 
 ## How it showed
 A cheat linked one order to a sale at a till and to another at its copy, or linked a forgotten payment to a sale that had come back with a backup.

@@ -1,5 +1,5 @@
 # 241. A paid sale stayed at "Cannot tell" for want of its link (K10, bug 155)
-**State:** fixed. **Found by** a model, reading the code and the journal.
+**State:** fixed, also after a restart: [the certificate alone pays a sale](../leases.md). The proof below assumed numbers that two sales can share. **Found by** a model, reading the code and the journal.
 
 ## How it showed
 The payer's handset died before its link came, or the till was restored and the payment came back by backfill. So did a sale paid with a first release's mark that looked like a tag.

@@ -1,5 +1,5 @@
 # 30. A till with a wrong clock never showed a paid sale as paid, or took an old payment for a new sale
-**State:** every sale now has a tag: see [bug 240](240-one-payment-two-sales.md), which says what is left. The rest of this page is from before that.
+**State:** fixed: [no two sales have one number](../leases.md). The rest of this page is from before that.
 
 ## How it showed
 With its clock ten minutes ahead, or set back, a till left paid sales unpaid and their money out of the day's total. With a lost date, or a stamp that a cheat had set ahead,

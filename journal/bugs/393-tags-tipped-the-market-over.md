@@ -1,5 +1,5 @@
 # 393. With every sale tagged, the main job no longer ended clean
-**State:** it ends clean again. The slowest payments are still far slower than in 0.4.0. **Found by** a model, playing the reference days.
+**State:** [leases](../leases.md) have replaced the tags. **Found by** a model, playing the reference days.
 
 ## How it showed
 [240](240-one-payment-two-sales.md) has the figures. `real-day` in valley 6 ended with texts undelivered, and one payment in a hundred took 14 hours.

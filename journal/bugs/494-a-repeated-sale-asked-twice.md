@@ -1,5 +1,5 @@
 # 494. A sale that was repeated after a restore asked its customer to pay again
-**State:** fixed, but for a clash of numbers. **Found by** a model, testing repeats: the second case of [bug 357](357-what-repeats-and-marks-miss.md).
+**State:** fixed: [a request's number rests on the request alone](../leases.md). What this page calls impossible assumed numbers of 15 bits. **Found by** a model, testing repeats: the second case of [bug 357](357-what-repeats-and-marks-miss.md).
 
 ## How it showed
 The customer got a second request under a new number, and the till called the paid sale unpaid.

@@ -1,5 +1,5 @@
 # 618. A seller who had moved under 0.4.0 asked a customer twice
-**State:** partly fixed. **Found by** a model, attacking the till's fixes on real processes.
+**State:** fixed: [a request's number needs no key](../leases.md). One that an earlier release first tried ends at *Cannot tell*. **Found by** a model, attacking the till's fixes on real processes.
 
 ## How it showed
 After the upgrade a request was paid, and the handset was lost. The repeat had another number, and was paid again.

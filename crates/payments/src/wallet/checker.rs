@@ -1,7 +1,7 @@
 //! Having the member's own ward check the till. A disk may be an old backup, and a device cannot tell.
 //!
-//! Totals from after the start, or after any later cause for doubt, are *fresh*. It takes those to call a balance checked, to
-//! refuse a payment, or to open a sale that needs no tag.
+//! Totals from after the start, or after any later cause for doubt, are *fresh*. It takes those to call a balance checked, or to
+//! refuse a payment.
 
 use harrow_base::Time;
 use harrow_charter::keys::AgreementKey;
