@@ -12,7 +12,7 @@ use harrow_base::disk::{Damaged, Disk, Shelf, try_retain};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::wallet::crossing::next_number;
-use harrow_ledger::wallet::restoring::tenure;
+use harrow_ledger::wallet::restoring::{tenure, titles_after_repair};
 use harrow_payments::wallet::restoring as wallet;
 pub use harrow_payments::wallet::restoring::Placed;
 use harrow_post::rows as post;
@@ -73,7 +73,10 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
     if !is_latest || is_broken(Unit::Texts) {
         post::trim(disk)?;
     }
-    mark_as_restored(disk)
+    let titles = titles_after_repair(disk)?;
+    mark_as_restored(disk)?;
+    titles.apply_to(disk);
+    Ok(())
 }
 
 /// Picks the rows that a member can have without their housemates: their own texts, wallet and shelves, and what the
@@ -180,4 +183,18 @@ pub fn add_backup(
     });
     disk.fill_from(backup);
     Ok(placed)
+}
+
+#[test]
+fn a_lost_handset_does_not_win_the_account_back_by_repairing_its_disk() {
+    use harrow_base::disk::{Table, Writes};
+    use harrow_charter::Tenancy::{StoodDown, TakingOver};
+    use harrow_ledger::wallet::{Passed, Title, open_account};
+
+    let (mut disk, mut writes) = (Disk::new(), Writes::default());
+    open_account(MemberId(0), &mut writes);
+    writes.apply_to(&mut disk);
+    salvage(&mut disk, &BTreeSet::new(), false).unwrap();
+    let (_, title) = Table::<MemberId, Title>::new(0x2e).rows(&disk).next().unwrap().unwrap();
+    assert_eq!([title, title.after(Passed::Takeover)].map(Title::tenancy), [TakingOver, StoodDown]);
 }

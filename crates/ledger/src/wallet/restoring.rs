@@ -7,10 +7,10 @@ use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_charter::{MemberId, Tenure};
 
-use super::Epoch;
-use super::payer::{ACCOUNTS, Account, choose, load_title};
+use super::payer::{ACCOUNTS, Account, TITLES, choose, load_title};
 use super::payments::{Keyed, OVERTAKEN, PAYMENTS, Payments};
 use super::takings::{Held, TAKINGS};
+use super::{Epoch, Passed};
 use crate::rules::Seq;
 
 /// The tables whose keys are requests. In all others the key begins with the member who owns the row.
@@ -30,6 +30,15 @@ pub fn mark_accounts(disk: &Disk, writes: &mut Writes) -> Result<Vec<MemberId>, 
         choose(member, disk, writes)?;
     }
     Ok(suspects)
+}
+
+/// The titles for a disk that has repaired itself. Its member has not chosen it, so it takes over only as an old image does.
+pub fn titles_after_repair(disk: &Disk) -> Result<Writes, Damaged> {
+    let mut writes = Writes::default();
+    for (member, _) in ACCOUNTS.load::<Vec<_>>(disk)? {
+        TITLES.put(&mut writes, &member, &load_title(member, disk)?.after(Passed::Forgotten));
+    }
+    Ok(writes)
 }
 
 /// An earlier version's guest passed the member's own payments without noting them, so its disk does not say whom they

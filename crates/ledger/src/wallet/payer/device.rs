@@ -14,7 +14,7 @@ use super::Payer;
 use super::holding::Elsewhere;
 use crate::wallet::{Context, Title};
 
-const TITLES: Table<MemberId, Title> = Table::new(0x2e);
+pub(in crate::wallet) const TITLES: Table<MemberId, Title> = Table::new(0x2e);
 /// The members who [owe a void](Payer::owe_void).
 const VOIDS_OWED: Table<MemberId, ()> = Table::new(0x4f);
 

@@ -42,7 +42,7 @@ use serde::{Deserialize, Serialize};
 pub use self::catching_up::CaughtUp;
 use self::device::Device;
 pub use self::device::DeviceState;
-pub(super) use self::device::{choose, load_title};
+pub(super) use self::device::{TITLES, choose, load_title};
 use self::past::{Past, own_rows};
 pub use self::rounds::Need;
 use self::rounds::Phase;
