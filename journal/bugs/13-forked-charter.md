@@ -1,5 +1,6 @@
 # 13. A recovered desk signed a second amendment under a used number, and the charter forked
-**State:** fixed. No lost, recovered or second desk forks the charter. In one corner a desk waits for good, until the steward steps in.
+**State:** fixed. The design below was replaced by [one ward deciding the log](../one-ward-decides.md). The next desk now finishes a change that was lost in mid-decision, and two seats may be faulty.
+It still waits if the lost change was an admission or a sheet that the seats hold only by digest, and no copy is left.
 
 ## How it showed
 The steward froze an account beyond a cut, lost the handset, and changed a limit from a blank one at home. The two sides kept different

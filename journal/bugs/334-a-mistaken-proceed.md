@@ -1,5 +1,5 @@
 # 334. A mistaken `proceed` forks the charter
-**State:** partly fixed. Found by a model, reading the manual.
+**State:** fixed for `proceed`, by [one ward deciding the log](../one-ward-decides.md). The proof at the end assumed that any ward can settle a number. It now holds only for `proceed --force`. Found by a model, reading the manual.
 
 ## How it showed
 In the simulator, a blank desk was told to proceed five minutes after its start, while it was still fetching 300 amendments. It signed under a used number.

@@ -51,6 +51,13 @@ Destroy every copy of the old `steward.key`. Give a misled node today's charter 
 A second reading looked for a way to wait or ask. A handset now does so before an upgrade ([336](336-a-retired-keys-package.md)). To ask five witnesses before each amendment would cost a check for every handset and amendment,
 and a relay that is cut off has only peers to ask who lag with it. Once in reach, they would give it the handover anyway. So it was not built.
 
+A third reading, once [one ward decided the log](../one-ward-decides.md), tried seats' signatures again, since those five seats now exist. The proof holds.
+- Five seats' aggregate signature on each amendment would end it. A sheet is decided by one digest, so that costs 48 bytes from each seat for each line, 72 KB for 300, or else no node can take an amendment until it has fetched the whole run.
+- A ward with four dead seats can sign nothing, so their replacement is the steward's word alone, and the copy can sign one too. Allowing that only by file means a visit to 3,000 handsets after each such loss.
+- No amendment of an earlier release has such a signature, so a node that lags from before the upgrade must take the steward's word anyway.
+
+It is a limit, stated in `docs/steward.md`.
+
 **The phone's link is plain HTTP,** sealed only by the Wi-Fi's password. A browser trusts HTTPS only with a certificate that a public authority keeps renewing,
 which a valley with no internet cannot get. A self-signed one brings a warning that members would learn to accept from an impostor too, and encryption in
 the page's own script is served over the same link. Keep the Wi-Fi's password within the household, and type recovery words only at home. See `docs/threats.md`.

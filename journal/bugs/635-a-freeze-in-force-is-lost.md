@@ -1,5 +1,5 @@
 # 635. A freeze that is shown in force can be lost with the desk
-**State:** fixed. **Found by** a model, attacking the desk's fixes on real processes.
+**State:** fixed. The fix below is gone: a freeze or a move now leaves only once [five seats hold its text](../one-ward-decides.md). **Found by** a model, attacking the desk's fixes on real processes.
 
 ## How it showed
 The desk was lost at once, in the first quarter of an hour of every node's life. Its successor had to `proceed`, and its next change thawed the member. 0.4.0 has it too.

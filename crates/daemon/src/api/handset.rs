@@ -135,6 +135,7 @@ async fn takings(caller: Caller) -> Reply<Vec<forms::Taking>> {
 async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection>) -> Reply<forms::Payment> {
     let Json(form) = form?;
     let (id, payer) = (RequestId(form.id), caller.own("payer", form.payer.as_deref())?);
+    steward::await_name(&caller, "payee", &form.payee).await?;
     let (payee, amount) = (caller.anyone("payee", &form.payee)?, amount(form.amount)?);
     let paid_for = match form.sale.map(SaleNumber::try_from).transpose() {
         Ok(sale) => sale.map_or(PaidFor::Anything, PaidFor::Sale),
