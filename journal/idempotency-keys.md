@@ -16,6 +16,8 @@ It was false of the rest: a second *Broadcast* sent two notices, and a second *M
 We built the third. The key is synced before the handler runs, and the answer after. A key with no answer gets 409 and "look first", so the layer is at most once and never guesses.
 Payments, texts, sales and refunds pass it by. Their `id` also survives a replaced disk, their repeats tell the present state, and the main job gains no write.
 
+A key adds 17 ms to `POST /v1/muted`: its median went from 11 to 28 ms, and a replay took 1 ms. That is 200 requests of each kind, in turn, to a debug build on a busy machine.
+
 ## What the first sketch got wrong
 
 - The server drops a handler when its client hangs up, which is the very case. So the handler runs as a task of its own.
