@@ -57,6 +57,9 @@ On `market-hour-warm`, all 5,436 takings showed as their sales' payments. With t
 **`market-hour`, which opens as every radio starts, is worse.** It jams in both releases, since everyone needs a claim first, and so do the tills for their leases. Nearly all numbers were then drawn.
 After four hours 1,854 payments had arrived, for 2,428 under 0.5.0: one run each, with that stall's restart.
 
+**So is `hamlet-rush`,** where most payees are too quiet for a lease. With seeds 1 to 3 the relays sent for 479, 477 and 489 s, against 414, 450 and 390 s. The p99 was 5,227, 3,847 and 5,374 s, against 4,270, 5,087 and 4,014 s.
+Every promise was kept. How much of that is the drawn numbers, and how much the tills' checks and the other changes, was not separated.
+
 ## What went wrong on the way
 
 - A leased number can be foreseen. A cheat could pay it early, and show the certificate to a restored till that later gave it out. That payment pays no other sale, but the money is not new. So such a taking counts only if its stamp is no older than the sale.
