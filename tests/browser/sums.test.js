@@ -64,10 +64,10 @@ test("a payment to a handset that is off says so, is exported as paid out, and e
   await valley.mischief({ do: "kill", node: (await valley.handset("Bruno")).name });
   await valley.api("Ada", "/v1/payments", { id: 1, payee: "Bruno", amount: 333 });
   const ada = await valley.open("Ada", "payment?id=1");
-  await expect(ada.getByText("Their handset is not answering")).toBeVisible();
+  await expect(ada.getByText("Their handset has not confirmed it yet")).toBeVisible();
   await valley.api("Ada", "/v1/payments/1/release", {});
   await ada.reload();
-  await expect(ada.getByText("The request to cancel came too late")).toBeVisible();
+  await expect(ada.getByText("It could not be cancelled, and the money is theirs")).toBeVisible();
   expect((await saved(await valley.open("Ada", "statement"), "Export as CSV")).text).toContain('"pending","",3.33,"",""');
 });
 
