@@ -33,6 +33,11 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [wards.md](wards.md) | Wards are as few as possible, and drawn by the price of airtime | Yes |
 | [waking-second-reading.md](waking-second-reading.md) | A second reading of the proof that witnesses wake safely | Its corrections were made |
 | [sale-links.md](sale-links.md) | A payer tells the payee directly which sale an order is for | Yes. Sending links in lists was taken out |
+| [tenure.md](tenure.md) | One handset holds an account, and a replaced one stands down | Yes |
+| [shelves.md](shelves.md) | Two disks are never merged | Yes |
+| [leases.md](leases.md) | A sale's number belongs to one life of one till | Yes |
+| [votes-behind-a-cut.md](votes-behind-a-cut.md) | A ward that is short of five casts no more votes | Yes |
+| [limits.md](limits.md) | Each limit, with an attempt to break its proof | Yes |
 
 ## A market's payments
 
@@ -79,6 +84,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [contention.md](contention.md) | Low ranks and repeated offers back off, and a stock modem senses by energy | Yes |
 | [turnaround.md](turnaround.md) | Contention slots follow from a turnaround in the charter | Yes |
 | [preamble.md](preamble.md) | The preamble's length is part of the charter | Yes |
+| [texts-by-tenure.md](texts-by-tenure.md) | Texts are ordered by their handset's tenure | Yes |
 
 ## The second design
 
@@ -111,12 +117,17 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [real-processes.md](real-processes.md) | One thread turns the state machine, and blocks on the disk | Yes |
 | [system-clock.md](system-clock.md) | A daemon follows the system clock as NTP would | Yes |
 | [packages.md](packages.md) | Debian packages, and a format number in each database | Yes |
+| [one-ward-decides.md](one-ward-decides.md) | The steward's own ward decides each amendment | Yes |
+| [books.md](books.md) | The desk keeps the exchange's books for good | Yes |
+| [idempotency-keys.md](idempotency-keys.md) | Every route is safe to repeat | Yes |
+| [steady-controls.md](steady-controls.md) | No control moves under a finger | Yes |
 
 ## Checks
 
 | file | what it has |
 |---|---|
 | [baseline.md](baseline.md) | Release 0.1.0 on the realistic days, and a regression that single runs had hidden |
+| [earlier-results.md](earlier-results.md) | The figures of releases 0.1.0 to 0.5.0, on many days and valleys |
 | [simulator.md](simulator.md) | The medium, the simulator's speed, and the swarm |
 | [planted-bugs.md](planted-bugs.md), [fuzzing.md](fuzzing.md) | Whether the tests can fail, and whether input can crash a node |
 | [swarm-count.md](swarm-count.md) | The seeds, models and planted bugs that were played for 0.4.0, and each failure |

@@ -1,0 +1,140 @@
+# The figures of earlier releases
+
+[results.md](../docs/results.md) has the method, and the present figures.
+
+## 0.5.0
+
+`24ef712b`, one run each to noon on the next day, with the scenario's own seed. Every payment bears a sale's tag. Every affordable payment was made.
+
+    harrow sim SCENARIO --out RUN
+
+| day | payments' p50 / p90 / p99 | texts' p50 / p90 | relays' airtime, s | at the end |
+|---|---|---|--:|---|
+| `market-day`, valley 5 | 78 / 705 / 1,781 | 168 / 4,260 | 26,585 | clean |
+| valley 6 | 72 / 408 / 1,671 | 196 / 6,684 | 28,382 | clean |
+| valley 7 | 67 / 149 / 853 | 146 / 5,153 | 25,239 | clean |
+| `real-day`, valley 5 | 90 / 543 / 1,521 | 1,135 / 10,574 | 33,980 | clean |
+| valley 6 | 97 / 1,109 / 11,466 | 1,242 / 19,426 | 42,326 | clean |
+| valley 7 | 86 / 931 / 8,807 | 693 / 12,563 | 35,488 | clean |
+
+In valley 5, 0.4.0 and `3f6d15bc` ran alternately with seeds 1 to 3 and `--stop 51000`, on 32 cores.
+
+| day | p50, 0.4.0 | `3f6d15bc` | p99, 0.4.0 | `3f6d15bc` |
+|---|---|---|---|---|
+| `market-day` | 56, 55, 54 | 77, 79, 80 | 148, 129, 130 | 1,819, 1,543, 1,564 |
+| `real-day` | 65, 64, 66 | 89, 89, 93 | 201, 181, 215 | 1,429, 1,215, 1,717 |
+
+### Jammed days, to their end
+
+`231634d5` ran against `9476575b` on `harrow draw --day DAY --seed 72`, with a later end and stand-in signatures, one run each. Nothing was tuned on that valley.
+Each pair is the hour at which the last payment had ended, and the last text was acknowledged. The aim is 12 hours after the last request.
+
+| day | aim | before | now |
+|---|--:|---|---|
+| `market-hour` | 13 | 15.1, 16.0 | 9.7, 11.4 |
+| The same in valley 73 | 13 | 15.4, 17.7 | 8.9, 10.4 |
+| `market-day` | 36 | 21.3, 24.3 | 19.2, 24.3 |
+| `real-day`, which stops at hour 36 | 36 | 67 payments and 229 texts had not ended | **4 payments and 774 texts had not ended** |
+| `real-day-forked` | 36 | 45.3, 65.1 | 33.0, **40.2** |
+| `market-day-double` | 36 | not played | **40.6, 42.4** |
+| `market-day-storm` | 36 | Stopped at hour 48, with 15,057 payments overdue | **61.6, 61.5** |
+
+The sections below were measured on 0.4.0, whose simulated sales had no tags, and have not been measured since.
+
+## Against 0.1.0, to the market's close
+
+`d44d5b49` and `831f9772` ran alternately with seeds 1 to 3, on 32 cores of an AMD EPYC, until ten minutes after the last payment:
+
+    harrow sim SCENARIO --out RUN --seed N --stop 51000
+
+The numbered valleys are the reference generator's, and 5 is the reference valley. Valleys 70 to 73 had never been played before.
+
+| `market-day` | p50, 0.1.0 | 0.4.0 | p99, 0.1.0 | 0.4.0 | texts' p50, 0.1.0 | 0.4.0 |
+|---|---|---|---|---|---|---|
+| valley 5 | 61–62 | 54–55 | 179, 165, 204 | 147, 129, 129 | 1,554–1,657 | 106–114 |
+| valley 6 | 65–67 | 61 | 148, 169, 172 | **168, 217, 194** | 1,522–1,577 | 155–161 |
+| valley 7 | 63–64 | 56–58 | 173, 194, 205 | 142, 139, 144 | 1,325–1,394 | 120–132 |
+| valley 70 | 56–60 | 53–55 | 160, 145, 303 | 121, 124, 125 | 1,410–1,687 | 100–102 |
+| valley 71 | 61–62 | 52–53 | 156, 174, 179 | 127, 124, 127 | 1,391–1,600 | 107–108 |
+| valley 72 | 56–57 | 51–52 | 154, 169, 153 | 116, 116, 115 | 1,256–1,371 | 98–102 |
+
+On every `real-day` below, 0.1.0's p99 and its texts' p50 were *never*.
+
+| `real-day` | p50, 0.1.0 | 0.4.0 | p99, 0.4.0 | unpaid, 0.1.0 | 0.4.0 | texts' p50, 0.4.0 |
+|---|---|---|---|---|---|---|
+| valley 5 | 520–802 | 63–65 | 201, 180, 215 | 2,677–3,351 | 3–4 | 926–942 |
+| valley 6 | 632–1,810 | 67–70 | 418, 210, 374 | 5,407–8,969 | 1–5 | 851–869 |
+| valley 7 | 1,705–2,390 | 58–59 | 214, 175, 179 | 4,513–6,343 | 3–6 | 468–527 |
+| valley 50 | 1,739–1,949 | 75–99 | **never, 870, 811** | 5,974–6,233 | 27–260 | 735–909 |
+| valley 70 | 1,131–1,553 | 60–89 | 239, 232, **1,879** | 4,265–4,957 | 1–36 | 861–1,201 |
+| valley 71 | 1,280–1,867 | 66–78 | **1,579**, 389, **933** | 5,186–6,129 | 3–77 | 895–1,067 |
+| valley 72 | 3,417–4,715 | 58–59 | 167, 155, 165 | 9,368–10,569 | 1–2 | 417–449 |
+| valley 73 | 3,699–6,476 | 62–65 | 215, 211, 237 | 8,525–10,220 | 3–9 | 673–715 |
+
+### Other valleys
+
+`f8fe67ef` ran against 0.1.0 in the same way, on `harrow draw --day DAY --seed 70` with the reference texts. None had been played before. Except in the outage, 0.1.0's p99 was *never*.
+
+| day | p50, 0.1.0 | 0.4.0 | p99, 0.4.0 | unpaid, 0.1.0 | 0.4.0 |
+|---|---|---|---|---|---|
+| `real-day-two-towns` | 67–87 | 42–44 | 147, 133, 152 | 1,526–2,470 | 0–2 |
+| `real-day-dales` | 683–1,352 | 51–52 | 158, 166, 147 | 3,955–7,134 | 1–2 |
+| `real-day-two-rushes` | 661–842 | 72–75 | **841**, 530, 309 | 4,098–6,257 | 8–14 |
+| `real-day-shuffled` | 1,385–1,682 | 80–81 | **3,020, 1,918, 3,331** | 5,495–6,341 | 78–125 |
+| `real-day-spread` | 927–1,482 | 75 | **never, never, 7,608** | 4,887–5,507 | 222–356 |
+| `real-day-forked` | 1,524–3,025 | **1,039–1,988** | **never** | 9,336–10,038 | 6,627–8,085 |
+| `real-day-failure` | 1,827–2,536 | 101–110 | **7,375, never, never** | 5,507–5,981 | 175–420 |
+| `market-day-outage` | 67–75 | 58–59 | 143, 145, 139, against 619, 288, 771 | 0–3 | 0–1 |
+
+## To noon on the next day
+
+`831f9772`, one run each, with the scenario's own seed. Every payment and text came, and no promise was broken.
+
+| day | payments' p50 / p90 / p99 | payer told, p90 | texts' p50 / p90 / p99 | relays' airtime, s |
+|---|---|--:|---|--:|
+| `market-day`, valley 5 | 55 / 91 / 147 | 186 | 2 min / 1.1 h / 4.0 h | 23,986 |
+| valley 6 | 61 / 111 / 217 | 187 | 3 min / 1.6 h / 4.8 h | 25,160 |
+| valley 7 | 58 / 97 / 144 | 189 | 2 min / 1.2 h / 4.4 h | 23,173 |
+| `real-day`, valley 5 | 65 / 117 / 201 | 214 | 16 min / 2.6 h / 6.8 h | 33,725 |
+| valley 6 | 67 / 123 / 210 | 212 | 14 min / 3.8 h / 9.0 h | 37,681 |
+| valley 7 | 58 / 111 / 179 | 219 | 8 min / 2.6 h / 7.0 h | 31,860 |
+| `ordinary-day` | 7 / 15 / 33 | 17 | 1 / 50 / 191 | 19,868 |
+
+A prompt payment costs the relays about 0.2 s. On `real-day` a late one costs 3.8 to 5.5 s. No handset checks more than 253 signatures in an hour.
+
+### With trouble
+
+`f8fe67ef` in valley 5, one run each, to the end. The aim is that nothing is left, and for the first two a p99 of 1,500 s. Both miss that.
+
+| day | payments' p50 / p90 / p99 | texts' p50 | payments and texts that never came |
+|---|---|--:|---|
+| `real-day` with its failure | 79 / 620 / **5,134** | 1,250 | None |
+| `market-day-outage` | 60 / 498 / **2,187** | 170 | None |
+| `market-day-one-channel` | 611 / 2,442 / 37,741 | 5,082 | None |
+| `market-day-storm` | 413 / 3,681 / 59,789 | 673 | **One text** |
+| `market-day-double` | 1,040 / 3,681 / 70,937 | 2,545 | **165 payments, 51 texts** |
+| `market-hour`, which opens as the radios start | 5,276 / never / never | 2,335 | **2,283 payments, 12 texts** |
+
+## With real modems' timing
+
+`harrow draw --day market-day-KIND-modems --seed 50` and the like, played to 11:00 with stand-in signatures. The 250th slowest payment stands for the day's p99.
+The aim is to stay within a quarter of the plain day, and with stock firmware not to jam. `real-day`'s slowest miss the quarter.
+
+| modems | `market-day` p50 | 250th slowest | `real-day` p50 | 250th slowest |
+|---|---|---|---|---|
+| plain | 54–56 | 131, 120 | 58–60 | 165, 194, 146 |
+| `mended` | 60 | 142, 143 | 63–64 | **242, 176, 238** |
+| `slow`, with 20 ms of turnaround | 58 | 143, 139 | 63–66 | **344, 224, 267** |
+| `stock` | 60–62 | 167, 146 | 65–69 | 234, 421, 237 |
+
+[rehearsals.md](../docs/rehearsals.md#a-thousand-processes) compares 1,000 real processes with the simulator.
+
+## Checks
+
+| check | result |
+|---|---|
+| From outside | At `f137975a` with seed 4101, 103 plays showed bug 38, bug 676, which is mended since, and a refund that was released unasked in a storm with an upgrade. [PROMISES.md](../tests/outside/PROMISES.md) has each promise's verdict |
+| The ordeal, at `f137975a` with `--seed 1 --sales 30` | All 22 checks held |
+| The swarm, at `d8b96370` | 2,090 seeds in 13 modes, each from seed 1. `--splits` 121 left a payment pending, and `--growth` 810085 also fails: see [the journal](swarm-count.md). At `7f786195`, `--days 9` 459 broke a promise of safety: it [stored a text again, out of order](../docs/texts.md#limits) |
+| Models and planted bugs | All 28 long models pass at `f137975a`, and all 159 planted bugs are caught at `4ce04b75` |
+| Fuzzers, at `f8fe67ef` | No crash in any of the seven, in 60 s each |
