@@ -17,6 +17,7 @@ export const lost = () => ({
       h("li", {}, h("strong", {}, "If you joined after the founding, or have had a new key,"), " also ask the steward for today’s charter. It is a file, which you give to the blank handset under “The steward gave me a file”."),
       h("li", {}, h("strong", {}, "Type your recovery words"), " into it. Whoever shared the old one does the same, then or later."),
       h("li", {}, h("strong", {}, "Wait a few minutes."), " It finds your balance, and ends any payment that was half done. Do not make that payment again until then.")),
+    h("a.button.plain", { href: link("more") }, "Close"),
   ],
 });
 
