@@ -34,6 +34,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [waking-second-reading.md](waking-second-reading.md) | A second reading of the proof that witnesses wake safely | Its corrections were made |
 | [sale-links.md](sale-links.md) | A payer tells the payee directly which sale an order is for | Yes. Sending links in lists was taken out |
 | [tenure.md](tenure.md) | One handset holds an account, and a replaced one stands down | Yes |
+| [migrate-once.md](migrate-once.md) | State has owners, and old data is settled in the migration | Yes |
 | [shelves.md](shelves.md) | Two disks are never merged | Yes |
 | [leases.md](leases.md) | A sale's number belongs to one life of one till | Yes |
 | [votes-behind-a-cut.md](votes-behind-a-cut.md) | A ward that is short of five casts no more votes | Yes |

@@ -1,5 +1,5 @@
 # 453. A refund of "the rest" ended a second way after a restore
-**State:** partly fixed. Found by a model, testing the API on real processes.
+**State:** fixed: a void holds no sum, so none is shown. Found by a model, testing the API on real processes.
 
 ## How it showed
 A refund with an id and no sum was released at 7.00. Repeated after a restore, it was paid, for 10.00.

@@ -1,5 +1,5 @@
 # 724. A request counts a part that was refunded, and loses its button
-**State:** open. **Found by** a model, testing the till on real processes.
+**State:** fixed for payments from format 16 on, which have their `seq`. **Found by** a model, testing the till on real processes.
 
 ## How it showed
 A customer paid 4.00 of 10.00, had it back, and paid 6.00. The till said that 4.00 was owed. Their page said that their payments came to 10.00, and had no button.

@@ -343,7 +343,7 @@ Not every number is used.
 | [450](450-a-young-request-was-not-held.md) | A payment of the last 15 minutes was made though it had been made again elsewhere | partly fixed |
 | [451](451-a-correction-passed-the-limit.md) | Correcting an opening balance took a member below their limit | fixed |
 | [452](452-a-sale-paid-again-after-a-restore.md) | A sale was paid again while the history was unlisted | fixed |
-| [453](453-a-refund-of-the-rest.md) | A refund of "the rest" ended a second way after a restore | partly fixed |
+| [453](453-a-refund-of-the-rest.md) | A refund of "the rest" ended a second way after a restore | fixed |
 | [454](454-a-repeated-refund-in-a-second-day.md) | A repeat moved to today, and a repeated refund came off today's takings | fixed |
 | [455](455-recovered-lines-had-the-time-of-recovery.md) | After a recovery, the statement gave earlier payments the time of the recovery | fixed |
 | [456](456-wrong-balances-of-a-jammed-day.md) | Two jammed days of release 0.2.0 ended with "wrong balances" | explained |

@@ -65,16 +65,24 @@ impl SaleOpening {
 
     /// Whether a taking that is linked to the sale counts towards it, or `None` if the till cannot tell.
     ///
-    /// A leased number can be foreseen. A payment that bore it before the sale was opened has paid no other sale, but the
-    /// stall has had that money already. Where the till may have forgotten it, only its stamp can say that it is newer.
-    pub fn accepts(self, number: SaleNumber, opened_on: Option<Time>, tender: &Tender) -> Option<bool> {
+    /// A leased number can be foreseen, and a new request by radio has an old one's if its client uses an id again. The stall
+    /// has already had a payment that bore it before the sale was opened. Where the till may have forgotten it, only its stamp can say that it is newer.
+    pub fn accepts(
+        self,
+        number: SaleNumber,
+        is_request: bool,
+        opened_on: Option<Time>,
+        tender: &Tender,
+    ) -> Option<bool> {
         let is_for_it = matches!(self.origin, Origin::Untagged { .. })
             || SaleNumber::borne_by(tender.order) == Some(number);
         if !is_for_it || tender.certified < self.first_tick(number) {
             return Some(false);
         }
-        let dates = tender.recovered_from.zip(opened_on).filter(|_| number.leased().is_some());
-        dates.is_none_or(|(stamp, opened_on)| Stamp::at(opened_on) <= stamp).then_some(true)
+        let is_foreseeable =
+            number.leased().is_some() || is_request && number.is_drawn() && self.origin == Origin::New;
+        let is_newer = |stamp| opened_on.is_some_and(|it| Stamp::at(it) <= stamp);
+        tender.recovered_from.filter(|_| is_foreseeable).is_none_or(is_newer).then_some(true)
     }
 
     /// For an order that bears the number, and pays the price or does not. Other sales may have had an earlier release's tag,

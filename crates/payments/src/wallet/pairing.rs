@@ -364,7 +364,7 @@ impl Till {
             let given_back = |it: &Order| refunds_of.get(&(it.payer, it.seq)).into_iter().flatten();
             let refunds = given_back(order).map(|&(ticks, amount)| (asked_at(ticks, at), amount)).collect();
             let tender = Tender { order, certified, recovered_from, refunds };
-            let verdict = sale.opening.accepts(sale.number, sale.opened_on, &tender);
+            let verdict = sale.opening.accepts(sale.number, sale.customer.is_some(), sale.opened_on, &tender);
             account.may_be_paid |= verdict.is_none();
             if verdict == Some(true) {
                 let makes_up = || {

@@ -253,3 +253,23 @@ fn a_till_takes_a_lease_though_its_own_payment_waits_for_a_check() {
     sell_under_lease(&mut exchange);
     assert_eq!(exchange.outcome(payment), None);
 }
+
+/// A program that counts its ids from 1 on each handset asks a regular customer for last week's cheese again.
+#[test]
+fn a_new_request_is_not_paid_by_the_payment_of_an_old_one_that_had_its_id() {
+    let mut exchange = Exchange::new();
+    let request = || SaleTerms {
+        customer: Some((ANN, Novelty::New)),
+        ..SaleTerms::new(RequestId(1), VENDOR, amount(450))
+    };
+    let last_weeks = exchange.ring_up(request());
+    buy(&mut exchange, handset(ANN), last_weeks.number.0);
+    exchange.settle();
+    exchange.wait_s(86_400);
+
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    let new = exchange.ring_up(request());
+    exchange.settle();
+    assert_eq!(exchange.balance(VENDOR), 450);
+    assert_ne!(verdicts(&mut exchange, [&new]), [Some(true)], "one payment has paid two sales");
+}
