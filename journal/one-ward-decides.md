@@ -49,6 +49,8 @@ Those questions now wait for airtime in hand, and a run may go only 1 s into wha
 So a lone admission takes about 3 s longer, since its text goes round. In a small valley a freeze takes about twice as long, since it is decided before its curb leaves.
 With 70 relays a start cost the desk 5.2 s and the relays 70 s, and now costs 0.7 s and 2.9 s.
 
+`tests/outside/sign_up_day.py`, with release builds side by side on a busy machine, once each: the charter with 300 admissions was saved after 4 minutes and in force after 75, for 9 and 79 in 0.5.0. An earlier play of 0.5.0 took 3 and 74, so the two are alike.
+
 ## What the checks found
 - The model (`ledger/tests/model/amending.rs`) found that two liars could stop the log, by claiming later runs while one sound seat held an unfinished one. It also gives what four seats bear.
 - A question on a circuit can be overtaken by a later one, so relays now keep a replay window, and not only the last serial.

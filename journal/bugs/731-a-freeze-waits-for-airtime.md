@@ -18,5 +18,7 @@ By reading: `RoutineBudget` is charged once for each amendment, and not for the 
 ## Fix
 None was tried. A curb's question should pass the amendments in the radio's queue, and repeats should count against the budget.
 
+With [one ward deciding the log](../one-ward-decides.md) a freeze waits for one run at most, but that does not end this: 3 of 4 plays still broke it at speed 600, and one at speed 50 kept it.
+
 ## Tests
 None in CI. Play that story with `--speed 600`.
