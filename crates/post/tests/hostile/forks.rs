@@ -645,10 +645,12 @@ fn play_with(write: Write, seed: u64, edits_rows: bool, ages: Ages) {
     let hours = (1..=48).find(|_| {
         (0..households).for_each(|device| world.answer(device, world.may_confirm));
         world.run(3600, true);
-        world
-            .devices
-            .iter()
-            .all(|it| it.post.outbox().iter().all(|it| it.delivered || it.overtaken || it.held))
+        // A text may stay held only where nobody confirms it.
+        world.devices.iter().enumerate().all(|(device, Device { post, .. })| {
+            let is_unanswered = device >= households || !world.may_confirm;
+            post.is_settled()
+                || is_unanswered && post.outbox().iter().all(|it| it.delivered || it.overtaken || it.held)
+        })
     });
     assert!(
         hours.is_some(),

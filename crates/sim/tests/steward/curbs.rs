@@ -185,16 +185,16 @@ fn a_freeze_or_a_move_behind_lost_admissions_keeps_its_number_and_holds_until_th
     [day.freeze(true), Change::Move(proof)].into_par_iter().for_each(|curb| {
         let (scenario, at) = (day.scenario(lose_desk(day.curbed_at + 600)), day.curbed_at + 6 * HOUR);
         let mut tasks = day.tasks(&scenario, [(day.curbed_at, curb.clone())]);
-        tasks.extend([(at, Task::Force), (at + 7 * HOUR, Task::Amend(day.freeze(false)))]);
+        tasks.extend([(at, Task::Force), (at + 3 * HOUR, Task::Amend(day.freeze(false)))]);
         let mut simulation = play(&scenario, &tasks, at - 1);
-        while simulation.now() < Time::from_secs(at + 6 * HOUR) && simulation.advance() {
+        while simulation.now() < Time::from_secs(at + 3 * HOUR - 60) && simulation.advance() {
             let is_stopped = |it: &Charter| it.is_frozen(day.far) || it.moves(day.far) == 1;
             assert_eq!(day.charters(&simulation).map(is_stopped), [true; 7]);
         }
         let log = handset(&scenario, &simulation, STEWARD).charter().amendments();
         assert_eq!(Vec::from_iter(log[39..].iter().map(|it| &it.change)), [&Change::Lapse, &curb]);
         assert_eq!(day.charters(&simulation).map(|it| it.curbs_ahead().count()), [0; 7]);
-        play_on(&mut simulation, at + 8 * HOUR);
+        play_on(&mut simulation, at + 4 * HOUR);
         assert!(!handset(&scenario, &simulation, STEWARD).charter().is_frozen(day.far));
         assert_eq!(day.charters(&simulation).map(|it| it.is_frozen(day.far)), [false; 7]);
     });
@@ -212,7 +212,7 @@ fn more_than_a_page_of_lost_curbs_is_signed_again_though_two_witnesses_are_dead(
     tasks.push((at, Task::Force));
     let mut simulation = play(&scenario, &tasks, at - HOUR);
     assert!(handset(&scenario, &simulation, STEWARD).charter().edition() < 60, "no curb was lost");
-    play_on(&mut simulation, at + 12 * HOUR);
+    play_on(&mut simulation, at + 3 * HOUR);
     let log = handset(&scenario, &simulation, STEWARD).charter().amendments();
     assert!(Vec::from_iter(log.iter().map(|it| it.change.clone())).ends_with(&curbs));
 }

@@ -32,11 +32,11 @@ fn a_backup_that_replaces_a_blank_wallet_keeps_its_takings_and_counts_each_once(
 
     exchange.settle_from(VENDOR, in_place_of(exchange.copy_disk(VENDOR), VENDOR, backup));
     assert_eq!((exchange.wallet(VENDOR).takings().len(), exchange.balance(VENDOR)), (2, 450));
-    assert_ne!(exchange.verdict_on(VENDOR, sale, 50), Some(false), "the sale is shown as unpaid");
+    assert!(exchange.is_sale_paid(VENDOR, sale), "the sale is not shown as paid");
 }
 
 #[test]
-fn a_sale_in_a_late_backup_is_not_called_unpaid_though_the_blank_handsets_clock_was_behind() {
+fn a_sale_in_a_late_backup_is_paid_though_the_blank_handsets_clock_was_behind() {
     let mut exchange = Exchange::new();
     exchange.wait_s(7200);
     exchange.pay(ANN, VENDOR, 400);
@@ -50,7 +50,7 @@ fn a_sale_in_a_late_backup_is_not_called_unpaid_though_the_blank_handsets_clock_
 
     exchange.settle_from(VENDOR, in_place_of(exchange.copy_disk(VENDOR), VENDOR, backup));
     assert_eq!(exchange.balance(VENDOR), 450);
-    assert_ne!(exchange.verdict_on(VENDOR, sale, 50), Some(false), "the sale is shown as unpaid");
+    assert!(exchange.is_sale_paid(VENDOR, sale), "the sale is not shown as paid");
 }
 
 /// In the last case a third handset takes over from the blank one, and she pays Ben from that.
