@@ -12,7 +12,7 @@ use harrow_base::disk::{Damaged, Disk, Shelf, try_retain};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::wallet::crossing::next_number;
-use harrow_ledger::wallet::restoring::{tenure, titles_after_repair};
+use harrow_ledger::wallet::restoring::{tenure, titles_of_old_disk};
 use harrow_payments::wallet::restoring as wallet;
 pub use harrow_payments::wallet::restoring::Placed;
 use harrow_post::rows as post;
@@ -73,7 +73,13 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
     if !is_latest || is_broken(Unit::Texts) {
         post::trim(disk)?;
     }
-    let titles = titles_after_repair(disk)?;
+    mark_as_old(disk)
+}
+
+/// For a disk that has been repaired or copied. It may lack orders, as a backup does, but its member has not chosen it, so it
+/// gives way to a later takeover.
+pub fn mark_as_old(disk: &mut Disk) -> Result<(), Damaged> {
+    let titles = titles_of_old_disk(disk)?;
     mark_as_restored(disk)?;
     titles.apply_to(disk);
     Ok(())

@@ -48,7 +48,8 @@ fn a_lost_handset_that_comes_back_stands_down_until_its_member_takes_the_account
 
     demo.mischief("kill", ada);
     fs::remove_dir_all(&folder).unwrap();
-    fs::rename(&drawer, &folder).unwrap();
+    // The handset notices that it is a copy, which is no wish to take the account back.
+    succeeds(Command::new("cp").arg("-r").args([&drawer, &folder]));
     demo.mischief("start", ada);
     shows(json!([-1700, false, true]));
     assert!(on(ada, &["account"]).contains("Another handset has taken over the account of Ada"));

@@ -32,8 +32,8 @@ pub fn mark_accounts(disk: &Disk, writes: &mut Writes) -> Result<Vec<MemberId>, 
     Ok(suspects)
 }
 
-/// The titles for a disk that has repaired itself. Its member has not chosen it, so it takes over only as an old image does.
-pub fn titles_after_repair(disk: &Disk) -> Result<Writes, Damaged> {
+/// The titles for a disk that has been repaired or copied. Its member has not chosen it, so it takes over only as an old image does.
+pub fn titles_of_old_disk(disk: &Disk) -> Result<Writes, Damaged> {
     let mut writes = Writes::default();
     for (member, _) in ACCOUNTS.load::<Vec<_>>(disk)? {
         TITLES.put(&mut writes, &member, &load_title(member, disk)?.after(Passed::Forgotten));
