@@ -30,7 +30,7 @@ export function showUnread(opened) {
 }
 
 function progress({ delivered, overtaken, held, recipient_left, on_its_way }) {
-  if (overtaken) return "Given up before it was confirmed, since it can no longer arrive in order.";
+  if (overtaken) return "Given up before it was confirmed. It may have arrived.";
   if (held) return "Held: they may have a later text of yours, from another handset or disk.";
   if (recipient_left) return "Not confirmed: they have left the exchange.";
   if (delivered) return "Delivered";

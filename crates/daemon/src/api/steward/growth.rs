@@ -102,7 +102,9 @@ async fn add_relay(steward: Steward, form: Form<Roof>) -> Reply<forms::Entry> {
         ));
     }
     let relay = NewRelay::estimate(name, (x_km, y_km), slip("card", &card)?, &steward.draft().await?);
-    steward.amend(Change::AddRelay(relay.ok_or_else(|| problem(AmendmentError::NoSpareRelay.into()))?)).await
+    steward
+        .amend_and_wait(Change::AddRelay(relay.ok_or_else(|| problem(AmendmentError::NoSpareRelay.into()))?))
+        .await
 }
 
 async fn leave(steward: Steward, form: Form<Leave>) -> Reply<forms::Entry> {

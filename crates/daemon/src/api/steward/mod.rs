@@ -233,6 +233,13 @@ impl Steward {
         check_present(member, &draft).map(|()| member)
     }
 
+    /// For a change that the next request will expect to find made. If it stays undecided, its entry says what it waits for.
+    async fn amend_and_wait(&self, change: Change) -> Reply<forms::Entry> {
+        let entry = self.amend(change).await?;
+        _ = await_decision(&self.0.handle, |_| true).await;
+        Ok(entry)
+    }
+
     async fn relays(&self, task: Option<Task>) -> Reply<Vec<forms::Relay>> {
         let list = |desk: &Desk, turn: &Turn<Handset>| {
             let (charter, checkup) = (turn.node.charter(), Checkup::new(turn.node, desk, turn.now));

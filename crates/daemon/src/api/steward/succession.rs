@@ -121,7 +121,7 @@ fn candidate(text: &str, charter: &Charter) -> Result<(Successor, MemberId), Pro
 
 async fn hand_over(steward: Steward, form: Form<Offer>) -> Reply<forms::Entry> {
     let (successor, _) = candidate(&form?.slip, &steward.draft().await?)?;
-    steward.amend(Change::HandOver(successor)).await
+    steward.amend_and_wait(Change::HandOver(successor)).await
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
