@@ -290,3 +290,21 @@ fn so_it_may_if_the_replacement_has_archived_a_payment_of_its_customers() {
     save(&mut exchange, Sale { customer: Some(ANN), ..repeat });
     assert_eq!(states(&mut exchange)[&1], State::CannotTell);
 }
+
+#[test]
+fn a_shelved_backups_taking_pays_a_live_sale_whose_order_is_in_hand() {
+    let mut exchange = stall();
+    let sale = exchange.ring_up(SaleTerms::new(RequestId(1), BEN, amount(PRICE)));
+    let sale = save(&mut exchange, sale);
+    exchange.lose(|_, to, _| matches!(to, harrow_charter::Address::Relay(_)));
+    pay_for(&mut exchange, ANN, &sale, PRICE);
+    let in_hand = exchange.copy_disk(BEN);
+    exchange.settle();
+    let paid = exchange.copy_disk(BEN);
+
+    exchange.mute(handset(BEN));
+    exchange.restart_from(handset(BEN), in_hand);
+    assert_ne!(states(&mut exchange)[&1], State::Paid);
+    super::shelves::add_backup(&mut exchange, paid);
+    assert_eq!(states(&mut exchange)[&1], State::Paid);
+}

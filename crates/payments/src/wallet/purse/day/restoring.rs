@@ -13,6 +13,7 @@ use super::calendar::is_by_hand;
 use super::cursors::{self, CURSORS, Cursor, OLD_CURSORS};
 use super::lines::{KEPT_BOOKINGS, keep_bookings, moved_refunds, rows_of};
 use super::{DAYS, DayStart, FIRST_TICKS, load_recent, shown};
+use crate::wallet::links::LINKS;
 use crate::wallet::sales::{TICKS, Ticker};
 use crate::wallet::suspicion::Suspicion;
 
@@ -106,8 +107,11 @@ pub fn carry_takings(member: MemberId, live: &mut Disk, other: &Disk, later: Lat
     };
     let first = Ticker::load(member, live)?.next.max(Tick(1));
     let (mut next, mut uncounted, mut writes) = (first, Vec::new(), Writes::default());
+    let (mut links, mut overtaken) = (LINKS.load::<BTreeMap<_, _>>(live)?, Vec::new());
     crossing::carry_takings(live, other, &mut writes, |held @ &Held { received_on, .. }| {
-        let entry = Entry::of(&held.taking);
+        let (entry, key) = (Entry::of(&held.taking), (member, held.taking.payer, held.taking.seq));
+        // An order that is left in hand would keep its sale waiting for the certificate that comes here.
+        overtaken.extend(links.remove(&key).filter(|link| link.certified.is_none()).map(|_| key));
         if received_on < open_since || others_days.booking(entry).is_some() {
             uncounted.push(entry);
         }
@@ -116,6 +120,7 @@ pub fn carry_takings(member: MemberId, live: &mut Disk, other: &Disk, later: Lat
         next = cursors::after(arrived);
         Labels { arrived, received_on, is_recovered: true, may_be_refunded }
     })?;
+    overtaken.iter().for_each(|key| LINKS.remove(&mut writes, key));
     uncounted.into_iter().for_each(|it| KEPT_BOOKINGS.put(&mut writes, &(member, it), &Booking::Earlier));
     if next > first {
         TICKS.put(&mut writes, &member, &next);
