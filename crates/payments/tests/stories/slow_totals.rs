@@ -132,3 +132,16 @@ fn in_a_jam_a_ward_whose_totals_do_not_come_is_seldom_asked_again() {
     exchange.wait_s(4 * 3600);
     assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Outcome::Refused); 3], "the jam goes on");
 }
+
+/// No batch has yet told the ward that its market is on. Anyone can claim a market day, so the refresh is only put off.
+#[test]
+fn an_urgent_check_as_the_market_opens_starts_no_refresh_for_twenty_minutes() {
+    let mut exchange = after_a_payment();
+    exchange.is_market_day = true;
+    exchange.switch_on(handset(ANN));
+    let request = exchange.pay(ANN, VENDOR, LIMIT + 1);
+    exchange.wait_s(1140);
+    assert!(!exchange.said.iter().any(|(.., it)| asks_fresh_totals(it)));
+    exchange.wait_s(3600);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Refused));
+}
