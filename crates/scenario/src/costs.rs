@@ -101,7 +101,7 @@ impl Costs {
 }
 
 /// When each handset left a market or a village.
-fn departures(scenario: &Scenario) -> BTreeMap<NodeId, Vec<Time>> {
+pub fn departures(scenario: &Scenario) -> BTreeMap<NodeId, Vec<Time>> {
     let place = |id: SiteId| (&scenario.terrain.site(id).village, scenario.terrain.site(id).is_market);
     let mut sites = Vec::from_iter(scenario.nodes.iter().map(|node| node.site));
     let mut departures = BTreeMap::<_, Vec<_>>::new();

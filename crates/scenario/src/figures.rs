@@ -12,7 +12,7 @@ use crate::spending::{Spending, name_of};
 use crate::{Action, NodeId, Record, Scenario};
 
 /// The rush is the stretch of this length in which most payments are keyed in.
-pub(crate) const RUSH: Duration = Duration::from_secs(300);
+pub const RUSH: Duration = Duration::from_secs(300);
 const HOUR: Duration = Duration::from_secs(3600);
 const BUSIEST_RELAYS_SHOWN: usize = 5;
 

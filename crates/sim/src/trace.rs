@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use harrow_base::Time;
 use harrow_base::radio::{Command, Frame, Tuning};
+use harrow_ledger::papers::Wire;
 use harrow_node::Notice;
+use harrow_payments::message::Message;
 use harrow_scenario::{Action, NodeId, Scenario};
 
 use crate::{Happening, Watcher};
@@ -62,6 +64,11 @@ impl<'a> Trace<'a> {
             Happening::Commanded(Command::Sense(tuning)) => format!("senses {}", dial(*tuning)),
             Happening::Heard { sender, frame, snr_db } => {
                 format!("hears {} from {} at {snr_db:.1} dB", label(frame), name(sender))
+            }
+            Happening::Said { charter, bytes } => {
+                let message = Message::from_bytes(bytes, charter).map(|it| format!("{it:?}"));
+                let kind = message.as_deref().ok().and_then(|it| it.split(' ').next());
+                format!("says {} in {} B", kind.unwrap_or("something to the steward"), bytes.len())
             }
             Happening::Saved(writes) => {
                 let rows = writes.0.iter().map(|(key, value)| match value {

@@ -3,7 +3,8 @@
 use harrow_base::Time;
 use harrow_base::disk::{Disk, Writes};
 use harrow_base::radio::{Command, Frame};
-use harrow_node::{Handset, Notice};
+use harrow_charter::Charter;
+use harrow_node::{Handset, Notice, Relay};
 use harrow_scenario::{Action, NodeId};
 
 use crate::mischief::Prank;
@@ -14,7 +15,16 @@ pub enum Happening<'a> {
     Pranked(Prank),
     Tripped,
     Commanded(&'a Command),
-    Heard { sender: NodeId, frame: &'a Frame, snr_db: f32 },
+    Heard {
+        sender: NodeId,
+        frame: &'a Frame,
+        snr_db: f32,
+    },
+    /// A handset gave one of the ledger's messages to its mesh.
+    Said {
+        charter: &'a Charter,
+        bytes: &'a [u8],
+    },
     Saved(&'a Writes),
     Showed(&'a Notice),
 }
@@ -25,6 +35,9 @@ pub trait Watcher {
 
     /// A look at a handset each time that it has done something. It has been running since `started`.
     fn inspect(&mut self, _now: Time, _node: NodeId, _handset: &Handset, _started: Time) {}
+
+    /// A look at each running relay, once a second. `clock` is its own clock's reading.
+    fn sample(&mut self, _now: Time, _node: NodeId, _relay: &Relay, _clock: Time) {}
 
     /// Whether the run is to end here, settled or not.
     fn gives_up(&self, _now: Time) -> bool {
@@ -45,6 +58,10 @@ impl<W: Watcher> Watcher for &mut W {
         W::inspect(self, now, node, handset, started);
     }
 
+    fn sample(&mut self, now: Time, node: NodeId, relay: &Relay, clock: Time) {
+        W::sample(self, now, node, relay, clock);
+    }
+
     fn gives_up(&self, now: Time) -> bool {
         W::gives_up(self, now)
     }
@@ -59,6 +76,11 @@ impl<A: Watcher, B: Watcher> Watcher for (A, B) {
     fn inspect(&mut self, now: Time, node: NodeId, handset: &Handset, started: Time) {
         self.0.inspect(now, node, handset, started);
         self.1.inspect(now, node, handset, started);
+    }
+
+    fn sample(&mut self, now: Time, node: NodeId, relay: &Relay, clock: Time) {
+        self.0.sample(now, node, relay, clock);
+        self.1.sample(now, node, relay, clock);
     }
 
     fn gives_up(&self, now: Time) -> bool {

@@ -4,10 +4,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 use std::{panic, thread};
 
-use harrow_scenario::fates::Fates;
 use harrow_scenario::{Record, Scenario};
 use harrow_sim::mischief::Mischief;
-use harrow_sim::{Milestones, Options, Simulation, Trace, Watcher};
+use harrow_sim::{Options, Simulation, Stopwatch, Trace, Watcher};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::trial::summary::{Summary, Unsettled, title};
@@ -85,8 +84,8 @@ fn play(args: &Args) -> anyhow::Result<()> {
     Record::default().write(&scenario, &args.options.out)?;
 
     bar.set_length(scenario.end.as_secs());
-    let (mut milestones, mut backlog) = (Milestones::default(), args.options.backlog());
-    let watchers = (args.trace.of(&scenario)?, (&mut milestones, &mut backlog));
+    let (mut stopwatch, mut backlog) = (Stopwatch::new(&scenario), args.options.backlog());
+    let watchers = (args.trace.of(&scenario)?, (&mut stopwatch, &mut backlog));
     let mut simulation = Simulation::new(&scenario, Mischief::default(), watchers);
     while simulation.advance() {
         let seconds = simulation.now().as_secs();
@@ -107,7 +106,7 @@ fn play(args: &Args) -> anyhow::Result<()> {
         began.elapsed(),
         args.options.out.display()
     );
-    println!("{}\n\n{summary}", milestones.legs(&Fates::of(&scenario, &run.record)));
+    println!("{}\n\n{summary}", stopwatch.accounts(&scenario, &run, &summary.figures));
     run.remarks(&scenario).iter().for_each(|line| println!("{line}"));
     if args.options.stop == Some(run.ended.as_secs()) && !summary.breaches.is_empty() {
         println!("STOPPED early: whatever was still on its way counts above as lost, or as never arriving");
