@@ -124,6 +124,7 @@ fn a_false_signature_and_an_overdraft_fail_alone_in_their_batch() {
             handset(CAT),
             room,
             Message::Offer {
+                is_addendum: false,
                 order: order.sign(&secret(CAT), &exchange.charter),
                 is_reluctant: false,
                 can_wait_s: 60,

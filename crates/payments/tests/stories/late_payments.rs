@@ -19,7 +19,7 @@ pub fn large_market() -> Exchange {
     exchange
 }
 
-fn trade_for(exchange: &mut Exchange, seconds: u64) {
+pub fn trade_for(exchange: &mut Exchange, seconds: u64) {
     for _ in 0..seconds / 20 {
         announce(exchange, VENDOR, 8);
         exchange.wait_s(20);

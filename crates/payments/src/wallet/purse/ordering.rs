@@ -76,7 +76,9 @@ impl Purse {
         }
         let before = self.payer.account().ahead.len();
         self.sign_ahead(turn);
-        (self.payer.account().ahead.len() > before).then(|| self.offer(turn, false, true, None))?
+        (self.payer.account().ahead.len() > before)
+            .then(|| self.payer.offer(turn.charter))?
+            .map(Handover::Addendum)
     }
 
     fn offer(
