@@ -184,7 +184,7 @@ test("a lost handset comes back, and its member says which of its pending paymen
   await follow(ada, "Back to home");
   await follow(ada, /7.00 to Edith is held/);
   await press(ada, "Cancel it");
-  await expect(heading(ada, "Released, not paid")).toBeVisible();
+  await expect(heading(ada, "Cancelled, not paid")).toBeVisible();
   expect(await valley.cli("Ada", ["confirm", "1"])).toContain("released");
   for (const payee of ["Edith", "Bruno"]) expect((await valley.api(payee, "/v1/takings")).body).toHaveLength(1);
 });

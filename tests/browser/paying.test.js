@@ -104,11 +104,11 @@ test("in a partition payments stay pending, and after the heal one is paid and o
   await expect(ada.getByText("in line behind an earlier payment")).toBeVisible();
   await expect(ada.getByText("cancelling is sure to work")).toBeVisible();
   await press(ada, "Cancel it");
-  await expect(ada.getByText("You have asked to cancel").or(heading(ada, "Released, not paid"))).toBeVisible();
+  await expect(ada.getByText("You have asked to cancel").or(heading(ada, "Cancelled, not paid"))).toBeVisible();
   await expect(bruno.getByRole("region", { name: "Today" })).toContainText("0 payments");
 
   await valley.mischief({ do: "heal" });
-  await expect(heading(ada, "Released, not paid")).toBeVisible();
+  await expect(heading(ada, "Cancelled, not paid")).toBeVisible();
   await inspect(ada, "released");
   await ada.goto(first);
   await expect(heading(ada, "Paid")).toBeVisible();

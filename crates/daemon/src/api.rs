@@ -12,7 +12,7 @@ pub mod forms;
 mod guard;
 pub mod handset;
 mod household;
-mod idempotency;
+pub(crate) mod idempotency;
 pub mod locks;
 pub mod lodger;
 pub(crate) mod muting;

@@ -12,6 +12,7 @@ use crate::Folder;
 use crate::api::SESSION_HEADER;
 use crate::api::account::Account;
 use crate::api::forms::{Balance, Feed, Incoming, NewPayment, NewText, Outgoing, Payment, Refusal, Status};
+use crate::api::idempotency::{KEY_HEADER, is_recorded};
 use crate::api::relay::Health;
 
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +33,11 @@ impl Client {
     pub fn fresh_id() -> u64 {
         let [a, b, c, d, e, f, g, h, ..] = crate::folder::entropy();
         u64::from_le_bytes([a, b, c, d, e, f, g, h]) >> 11
+    }
+
+    /// For [`Visit::key`].
+    pub fn fresh_key() -> String {
+        hex::encode(&crate::folder::entropy()[..12])
     }
 
     pub async fn status(&self) -> Result<Status, ClientError> {
@@ -101,7 +107,7 @@ impl Client {
     }
 
     pub fn visit(&self) -> Visit {
-        Visit { folder: self.0.clone(), session: None }
+        Visit { folder: self.0.clone(), session: None, key: None }
     }
 }
 
@@ -114,6 +120,8 @@ fn for_member(path: &str, member: &str) -> String {
 pub struct Visit {
     pub folder: Folder,
     pub session: Option<String>,
+    /// The idempotency key of every POST. A visit with a key posts to each path at most once.
+    pub key: Option<String>,
 }
 
 impl Visit {
@@ -162,7 +170,13 @@ impl Visit {
     }
 
     async fn call(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, ClientError> {
-        self.judge(self.exchange(method, path, body).await, || self.unreachable())
+        let key = self.key.as_ref().filter(|_| method == Method::POST && is_recorded(path));
+        self.judge(self.exchange(method, path, body).await, || match (self.unreachable(), key) {
+            (silence, None) => silence,
+            (silence, Some(key)) => ClientError::Unreachable(format!(
+                "{silence}. It may be done all the same: try again with --retry {key}, which cannot do it twice"
+            )),
+        })
     }
 
     fn judge(
@@ -187,6 +201,7 @@ impl Visit {
             .header(header::AUTHORIZATION, format!("Bearer {}", self.folder.token().ok()?))
             .header(header::CONTENT_TYPE, "application/json");
         let request = self.session.iter().fold(request, |request, key| request.header(SESSION_HEADER, key));
+        let request = self.key.iter().fold(request, |request, key| request.header(KEY_HEADER, key));
         let request = request.body(Full::new(Bytes::from(body)));
         let stream = TokioIo::new(TcpStream::connect(address).await.ok()?);
         let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await.ok()?;

@@ -27,6 +27,9 @@ pub struct Handset {
     /// Print the API's own answer
     #[arg(long)]
     json: bool,
+    /// Repeat a command whose answer was lost, with the key that its error gave. It is then done only once
+    #[arg(long, value_name = "KEY", default_value_t = Client::fresh_key(), hide_default_value = true)]
+    retry: String,
 }
 
 #[derive(clap::Args)]
@@ -91,12 +94,12 @@ pub async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Res
 
 impl Handset {
     pub fn at(handset: PathBuf, json: bool) -> Self {
-        Self { handset, member: None, json }
+        Self { handset, member: None, json, retry: Client::fresh_key() }
     }
 
     /// For what needs no session.
     pub fn door(&self) -> Visit {
-        Client(Folder::at(&self.handset)).visit()
+        Visit { key: Some(self.retry.clone()), ..Client(Folder::at(&self.handset)).visit() }
     }
 
     /// The member with their PIN, or `None` if it is not clear who is meant.

@@ -13,7 +13,7 @@ use crate::saving::save;
 
 const CARD_TITLE: &str = "Your Harrow handset";
 const WARNING: &str = "The browser warns that it does not know the handset’s certificate. Whenever it does, view the \
-    certificate, and go on only if its SHA-256 fingerprint is this:";
+    certificate, and go on only if its SHA-256 fingerprint (the certificate’s, and not the public key’s) is this:";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -84,7 +84,7 @@ fn on_paper(Invitation { network, join, pair, valid_s, fingerprint }: &Invitatio
                 h2 { "1. Join its Wi-Fi" }
                 (picture(join))
                 p { "Network " code { (network.name) } ", password " code { (network.passphrase) } "." }
-                p { "If the phone warns that this network has no internet, choose to stay connected." }
+                p { "If the phone warns that this network has no internet, choose to stay connected, and tick “Don’t ask again” if it offers that. Otherwise Android stops rejoining." }
                 h2 { "2. Pair the phone" }
                 (picture(pair))
                 p { code { (pair.link) } }

@@ -23,7 +23,7 @@ use self::records::{Answer, Key, Record, Records};
 use super::Problem;
 use crate::hold;
 
-const KEY_HEADER: &str = "idempotency-key";
+pub(crate) const KEY_HEADER: &str = "idempotency-key";
 const REPLAYED_HEADER: &str = "idempotent-replayed";
 /// The key seals its answer, so it must be too long to guess.
 const KEY_BYTES_MIN: usize = 16;
@@ -58,6 +58,13 @@ const RUN_AGAIN: [&str; 17] = [
     "/v1/words",
 ];
 
+/// Whether a POST to this path, or to this route, is done once by its key.
+pub(crate) fn is_recorded(path: &str) -> bool {
+    let steps = path.split('?').next().unwrap_or_default().split('/');
+    let route = Vec::from_iter(steps.map(|step| if step.parse::<u64>().is_ok() { "{id}" } else { step }));
+    !RUN_AGAIN.contains(&route.join("/").as_str())
+}
+
 struct Tries {
     records: Records,
     /// A lock for each key that has a try under way.
@@ -72,7 +79,7 @@ pub(super) fn idempotent(routes: Router, folder: &Path) -> Router {
 
 async fn do_once(State(tries): State<Arc<Tries>>, request: Request, next: Next) -> Result<Response, Problem> {
     let route = request.extensions().get::<MatchedPath>().map(MatchedPath::as_str);
-    let is_recorded = request.method() == Method::POST && route.is_none_or(|it| !RUN_AGAIN.contains(&it));
+    let is_recorded = request.method() == Method::POST && route.is_none_or(is_recorded);
     let Some(key) = request.headers().get(KEY_HEADER).filter(|_| is_recorded) else {
         return Ok(next.run(request).await);
     };

@@ -1,7 +1,7 @@
 // The balance, and the statement behind it.
 
 import { get, post } from "../shared/api.js";
-import { action, badge, field, h, show, showEach, theirs } from "../shared/dom.js";
+import { action, badge, field, h, show, showEach, theirs, withoutCommands } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { link, wake } from "../shared/shell.js";
 import { attention } from "./attention.js";
@@ -19,7 +19,7 @@ function line({ at_s, made_s, stamped_s, with: name, amount, state, moved, note,
 }
 
 const asOf = (checked_s, checking) => h("div.spread", {},
-  h("small", {}, `The witnesses confirmed it as of ${time(checked_s)}. Later payments count once this handset hears of them.`),
+  h("small", {}, "The ", h("a", { href: link("meanings") }, "witnesses"), ` confirmed it as of ${time(checked_s)}. Later payments count once this handset hears of them.`),
   checking ? h("small", {}, "A check will follow when the air is quiet.") : action("Check now", () => post("/v1/account/check").then(wake), ".plain.small"));
 
 const replaced = () => h("div.stack", {},
@@ -37,9 +37,9 @@ function standing({ balance, currency, checked, checked_s, checking, stood_down,
       h("small", {}, credit_limit ? `Your balance may go down to ${money(-credit_limit)}.` : "Your balance may not go below zero.", set_aside > 0 && ` ${money(set_aside)} is set aside for pending payments.`),
       checked && asOf(checked_s, checking)),
     !radio_answering && h("p.note.bad", {}, "The radio is not answering, so nothing can be sent or received. Check that it is plugged in. If it is, the handset’s log says what else to check."),
-    loss && h("div.stack", {}, h("p.note.bad", {}, loss),
+    loss && h("div.stack", {}, h("p.note.bad", {}, withoutCommands(loss)),
       h("a.button.plain", { href: link("restore") }, "Restore a backup"), action("I have read this", () => post("/v1/loss/dismiss"), ".plain")),
-    ...(radio_answering ? troubles : []).filter((words) => words !== loss).map((words) => h("p.note.waiting", {}, words)),
+    ...(radio_answering ? troubles : []).filter((words) => words !== loss).map((words) => h("p.note.waiting", {}, withoutCommands(words))),
     !checked && !stood_down && h("p.note", {}, "Each time the handset starts, or you ask, it checks this balance with the relays. Until then it may be out of date, but you need not wait."),
     frozen && h("p.note.bad", {}, "The steward has frozen your key, so you cannot pay. Ask them to thaw it, or to move your account to a new one."),
     departure && h("p.note.bad", {}, `You ${departure === "left" ? "have left" : "are leaving"} the exchange, so you can neither pay nor be paid. The steward can undo that.`),

@@ -10,6 +10,7 @@ import { door, lock, lockWhenIdle, wasLeft } from "./door.js";
 import { home, statement } from "./home.js";
 import { householdViews } from "./household.js";
 import { ZONE, me, nameToday } from "./me.js";
+import { meanings } from "./meanings.js";
 import { admit, more, pin } from "./more.js";
 import { fetchNews, fetchTakings, showNews } from "./news.js";
 import { notices } from "./notices.js";
@@ -106,7 +107,7 @@ async function start() {
   await unsealDrafts();
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };
-  return run({ views: { ...views, ...householdViews, more, pin, admit, phones, invite, unpair, upgrade, lost, recovering, shelves }, tabs: TABS, corner, refresh, pause, onRefusal });
+  return run({ views: { ...views, ...householdViews, more, meanings, pin, admit, phones, invite, unpair, upgrade, lost, recovering, shelves }, tabs: TABS, corner, refresh, pause, onRefusal });
 }
 
 start().catch((error) => {

@@ -2,7 +2,7 @@
 
 import { download, get } from "../shared/api.js";
 import { badge, h, theirs } from "../shared/dom.js";
-import { when } from "../shared/format.js";
+import { shortNumber, when } from "../shared/format.js";
 
 const AVATAR_HUES = [210, 265, 330, 20, 190, 300];
 
@@ -43,7 +43,7 @@ const BADGES = {
   pending: ["waiting", "Pending"],
   completed: ["good", "Paid"],
   refused: ["bad", "Refused"],
-  released: ["quiet", "Released"],
+  released: ["quiet", "Cancelled"],
   unreceipted: ["quiet", "Paid, not confirmed"],
   lapsed: ["quiet", "Too old to trace"],
 };
@@ -53,3 +53,6 @@ export const stateBadge = (state) => badge(...BADGES[state]);
 /** The large sign at the head of a payment or a sale. */
 export const verdict = (tone, heading, ...below) =>
   h(`div.verdict.${tone}`, {}, h("span.sign", { "aria-hidden": "true" }), h("h2", {}, heading), below);
+
+/** The stall and its customer see the same few digits, large enough to compare across a counter. */
+export const saleNumber = (number) => number != null && h("p.sale-number", {}, `Sale ${shortNumber(number)}`);

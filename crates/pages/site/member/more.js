@@ -48,6 +48,7 @@ export async function more() {
     card("Household", "Several members can share this handset, each with an account and a PIN of their own.", way("share", "Add someone")),
     card("New members", "When many join at once, the radio takes hours to bring their names. The steward’s file is quicker.", way("charter", "Catch up from a file")),
     card("Upgrade", "The steward gives out a file when there is a new version.", way("upgrade", "Upgrade this handset")),
+    h("a", { href: link("meanings") }, "What the words mean"),
     h("a", { href: link("offer") }, atDesk ? "Change the steward’s key" : "Become the steward"),
   ];
   return { title: "More", body };

@@ -2,9 +2,9 @@
 
 import { find, get, post } from "../shared/api.js";
 import { action, h, show, theirs } from "../shared/dom.js";
-import { duration, money, shortNumber } from "../shared/format.js";
+import { duration, money } from "../shared/format.js";
 import { link, wake } from "../shared/shell.js";
-import { me, time, verdict } from "./me.js";
+import { me, saleNumber, time, verdict } from "./me.js";
 import { TOO_BUSY, rollCall } from "./witnesses.js";
 
 const WHY = {
@@ -23,7 +23,7 @@ const VERDICTS = {
   pending: ["waiting", "Pending, not paid yet"],
   completed: ["good", "Paid", "They have confirmed it."],
   refused: ["bad", "Refused, not paid", "You did not have that much left to spend, your key was frozen, or one of you is leaving the exchange or has left. No money has moved. If a second try is refused too, ask the steward."],
-  released: ["quiet", "Released, not paid", "It was cancelled in time. No money has moved."],
+  released: ["quiet", "Cancelled, not paid", "It was stopped in time. No money has moved."],
   lapsed: ["quiet", "Too old to trace", "It came back with an old backup, or was caught in a deadlock, and will not be paid now. Ask the payee whether it was paid then."],
   unreceipted: ["quiet", "Paid, not confirmed", "The witnesses signed it and the money has moved, but they left the exchange without confirming it."],
 };
@@ -40,7 +40,7 @@ const CANCELLING = {
 };
 const BEFORE_CANCELLING = {
   sure: "Your handset has not signed it yet, so cancelling is sure to work.",
-  unsure: "Your handset has signed it, so cancelling may fail, even if your witnesses seem out of reach. Wait for “Released” before you settle up some other way.",
+  unsure: "Your handset has signed it, so cancelling may fail, even if your witnesses seem out of reach. Wait for “Cancelled” before you settle up some other way.",
 };
 const SAID_UNPAID = "It came back with an old backup, and will not be paid now. The payee’s handset says that it was not paid then either, but nothing else can show that: look at your balance before you pay again.";
 const TAKEN_OVER = "Another handset of yours was used while this was pending, and you may have paid from that. So this handset stopped it, and no money has moved. Pay again if it is still owed.";
@@ -71,7 +71,6 @@ function obstacle({ refused_for, left_then }) {
 
 export function payment({ id }) {
   const [sign, clock, choices] = [h("div", { role: "status" }), h("p.soft.centred"), h("div.stack")];
-  const number = h("small.centred");
   const release = () => post(`/v1/payments/${id}/release`).then(wake);
   const confirm = () => post(`/v1/payments/${id}/confirm`).then(wake);
   const witnesses = h("div.stack", { role: "status" });
@@ -85,7 +84,7 @@ export function payment({ id }) {
     const { payee, amount, note, state, waiting, said_unpaid, taken_over } = made;
     const [tone, heading, usual = WHY[waiting]] = { receipt: SIGNED, confirmation: HELD }[waiting] ?? VERDICTS[state];
     const why = state === "refused" ? obstacle(made) ?? usual : taken_over ? TAKEN_OVER : said_unpaid ? SAID_UNPAID : usual;
-    return verdict(tone, heading, amount != null && h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
+    return verdict(tone, heading, amount != null && h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), saleNumber(made.sale), h("p", {}, why));
   };
   const drawChoices = ([chance, isAsked, isTooLate, isHeld, isRefund]) => [
     isHeld && action(me.account.stood_down ? "Take my account back and pay it" : "It is still owed: pay it", confirm),
@@ -100,12 +99,11 @@ export function payment({ id }) {
     title: "Payment",
     back: link("home"),
     tab: "home",
-    body: [sign, clock, witnesses, choices, number],
+    body: [sign, clock, witnesses, choices, h("a.centred", { href: link("meanings") }, "What the words mean")],
     async refresh() {
       const made = await find(`/v1/payments/${Number(id) || 0}`);
       if (!made) return show(sign, null, () => h("p.note", {}, "This handset has no record of that payment."));
       show(sign, made, drawSign);
-      show(number, made.sale ?? null, (sale) => sale != null && `Sale ${shortNumber(sale)}`);
       const isUnderWay = made.waiting && !["steward", "confirmation"].includes(made.waiting);
       clock.textContent = isUnderWay ? outlook(made) : `Made at ${time(made.keyed_s)}`;
       const { radio_answering, hears_relay } = me.account;

@@ -109,7 +109,7 @@ export async function invite() {
   const card = (heading, code, ...words) => h("div.card.centred", {}, h("h2", {}, heading), qr(code), h("p", {}, words));
   const start = async ({ may }) => {
     const { network, join, pair, valid_s, fingerprint } = await post("/v1/phones/invitation", { sell_only: may === "sell" });
-    const check = fingerprint && [" When its browser warns of the certificate, go on only if the SHA-256 fingerprint is ", h("code", {}, fingerprint.match(/..../g).join(" "))];
+    const check = fingerprint && [" When its browser warns of the certificate, go on only if the SHA-256 fingerprint (the certificate’s, and not the public key’s) is ", h("code", {}, fingerprint.match(/..../g).join(" "))];
     const next = () => step.replaceChildren(card("2. Pair it", pair, `This works once, within ${duration(valid_s)}.`, check));
     step.replaceChildren(
       card("1. Join the Wi-Fi", join, "Network ", h("code", {}, network.name), h("br"), "Password ", h("code", {}, network.passphrase)),

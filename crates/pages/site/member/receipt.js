@@ -44,7 +44,7 @@ export async function receipt(which) {
       aboutSale(await tillLine({ payer, seq })),
       h("p.soft", {}, `It is final. The witnesses at ${new Intl.ListFormat("en").format(signers)} signed it.`),
       action("Save the receipt", () => download(`receipt-${payer}-${seq}.json`, "/v1/receipt", which), ".plain"),
-      h("small", {}, "Anyone can check the saved file with “harrow verify”, without a radio."),
+      h("small", {}, "The saved file proves the payment. The steward can check it for anyone."),
       refunding,
     ],
     refresh: async () => show(refunding, await get("/v1/receipt", which), drawRefund),

@@ -6,7 +6,7 @@ import { action, field, form, h, show, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
-import { me, nameToday, personRow, verdict } from "./me.js";
+import { me, nameToday, personRow, saleNumber, verdict } from "./me.js";
 import { startOfFirstTry } from "./tries.js";
 
 const SETTLED = ["paid", "received"];
@@ -91,7 +91,7 @@ export async function sale({ id }) {
   const { amount, note, number, server } = await get(`/v1/sales/${id}`);
   let [picture, asked] = [null, null];
   const [sign, notes, choices] = [h("div", { role: "status" }), h("div.stack"), h("div.stack")];
-  const figure = () => h("p.figure", {}, money(amount));
+  const figure = () => [h("p.figure", {}, money(amount)), saleNumber(number)];
   const draw = ({ state, customer, order_from, may_be_paid, payments, owed }) => {
     const kept = payments.filter((made) => made.refunded < made.amount);
     const payers = new Set((kept.length ? kept : payments).map((made) => made.customer));

@@ -95,7 +95,8 @@ function paidSale(paid) {
 }
 
 /** In a rush the list of payments is below the screen, so the latest are also over the keypad. */
-const justPaid = ({ customer, amount }) => h("li", {}, h("span.sum", {}, `✓ ${money(amount)}`), theirs(customer));
+const justPaid = ({ customer, amount, for_sale }) =>
+  h("li", {}, h("span.sum", {}, `✓ ${money(amount)}`), theirs(customer), h("strong.number", {}, for_sale == null ? "no sale" : shortNumber(for_sale)));
 
 const givenBack = ({ customer, seq, amount, for_sale, at_s, recovered }) =>
   personRow(receiptLink(customer, seq), customer, [at_s != null && time(at_s), for_sale != null && ` · sale ${for_sale}`],

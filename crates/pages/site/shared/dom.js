@@ -84,9 +84,12 @@ export function choice(label, name, options, chosen) {
     h("select", { id, name }, options.map(([value, words]) => h("option", { value, selected: value === chosen }, words))));
 }
 
+/** The API names a command after each button that does the same, and a phone has no use for it. */
+export const withoutCommands = (words) => words.replace(/,? or (with|run|from) `harrow [^`]*`/g, "");
+
 /** The API's errors read `field: what is wrong: the cure`. */
 export function sentence(error) {
-  const words = error.message.replace(/^[a-z_]+: /, "");
+  const words = withoutCommands(error.message).replace(/^[a-z_]+: /, "");
   return words[0].toUpperCase() + words.slice(1) + (/[.?]$/.test(words) ? "" : ".");
 }
 

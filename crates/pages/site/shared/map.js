@@ -50,15 +50,17 @@ function grid({ scale, point, place }) {
     marks("north_km").map((km) => [svg("path", { d: `M0 ${at(km)[1]}H${WIDTH}` }), isInside([WIDTH / 2, at(km)[1]]) && svg("text", { x: 2, y: at(km)[1] - 2 }, String(km))]));
 }
 
-/** Each name goes beside its place, wherever it covers nothing. Villages come first, and a name with no room is left out. */
+/** Each name goes beside its place, wherever it covers nothing. Villages come first and may cover a relay, and a name with no room is left out. */
 function names(places, { point }, size) {
-  const taken = places.map((place) => [...point(place), SHAPE_WIDTH * size, SHAPE_WIDTH * size]);
-  const isFree = ([x, y, width, height]) =>
-    Math.abs(x - WIDTH / 2) < (WIDTH - width) / 2 && taken.every(([x2, y2, width2, height2]) => 2 * Math.abs(x - x2) >= width + width2 || 2 * Math.abs(y - y2) >= height + height2);
+  const shapes = (isRelay) => places.filter(({ kind }) => (kind === "relay") === isRelay).map((place) => [...point(place), SHAPE_WIDTH * size, SHAPE_WIDTH * size]);
+  const [taken, relays] = [shapes(false), shapes(true)];
+  const isClearOf = (boxes) => ([x, y, width, height]) =>
+    Math.abs(x - WIDTH / 2) < (WIDTH - width) / 2 && boxes.every(([x2, y2, width2, height2]) => 2 * Math.abs(x - x2) >= width + width2 || 2 * Math.abs(y - y2) >= height + height2);
   return places.toSorted((one, other) => (one.kind === "relay") - (other.kind === "relay")).map((place) => {
     const [[x, y], width] = [point(place), place.name.length * LETTER_WIDTH];
     const [across, down] = [(width + SHAPE_WIDTH * size) / 2 + 1, (LETTER_HEIGHT + SHAPE_WIDTH * size) / 2 + 1];
-    const box = [[x, y + down], [x, y - down], [x + across, y], [x - across, y]].map((middle) => [...middle, width, LETTER_HEIGHT]).find(isFree);
+    const boxes = [[x, y + down], [x, y - down], [x + across, y], [x - across, y]].map((middle) => [...middle, width, LETTER_HEIGHT]).filter(isClearOf(taken));
+    const box = boxes.find(isClearOf(relays)) ?? (place.kind !== "relay" && boxes[0]);
     return box && taken.push(box) && svg("text", { class: "name", x: box[0], y: box[1] }, place.name);
   });
 }
@@ -75,12 +77,14 @@ export function drawMap({ places, coverage = NO_COVERAGE, pin, onGround, onPlace
       tone && svg("circle", { r: 12 }),
       svg("path", { d: SHAPES[place.kind] }));
   };
+  // A relay often stands in a village. It is drawn beneath, so that it cannot hide it.
+  const marks = places.map(mark).toSorted((one, other) => other.matches(".relay") - one.matches(".relay"));
   function onclick(event) {
     const { x, y } = new DOMPoint(event.clientX, event.clientY).matrixTransform(event.currentTarget.getScreenCTM().inverse());
     onGround?.(view.place(x, y));
   }
   return svg("svg", { class: "map", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Map", onclick },
-    grid(view), coverage.links.map(line), places.map(mark), names(places, view, size),
+    grid(view), coverage.links.map(line), marks, names(places, view, size),
     pin && svg("path", { class: "pin", d: "M-11 0H11M0-11V11", transform: `translate(${view.point(pin)})` }));
 }
 

@@ -2,7 +2,7 @@
 
 import { get, post, withQuery } from "../shared/api.js";
 import { action, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
-import { money, plural, readMoney } from "../shared/format.js";
+import { money, plural, readMoney, when } from "../shared/format.js";
 import { search } from "../shared/names.js";
 import { importer, summaryOf } from "../shared/sheets.js";
 import { link } from "../shared/shell.js";
@@ -20,28 +20,31 @@ async function previewSheet(file) {
 }
 
 /** Gives a function that gives the members. They are fetched again only when the log has changed, since they may be thousands. */
-function memberFollower() {
+function memberFollower({ withExpected = false } = {}) {
+  const expected = async () => (await get("/v1/steward/expected")).map(({ name, home, balance }) => ({ member: name, village: home, opens_with: balance }));
   let log, all;
   return async () => {
     const latest = JSON.stringify(desk.amendments);
-    if (latest !== log) all = (await get("/v1/steward/members")).sort((one, other) => one.member.localeCompare(other.member));
+    if (latest !== log) all = [...await get("/v1/steward/members"), ...(withExpected ? await expected() : [])].sort((one, other) => one.member.localeCompare(other.member));
     log = latest;
     return all;
   };
 }
 
 export function members() {
-  const [latest, list, count] = [memberFollower(), h("ul.rows", { "data-empty": "Nobody has that name." }), h("small")];
+  const [latest, list, count] = [memberFollower({ withExpected: true }), h("ul.rows", { "data-empty": "Nobody has that name." }), h("small")];
   let all = [];
-  const row = ({ member, village, limit, frozen, in_force, left, leaving }) =>
-    h("li", {}, h("a.row", { href: link("member", { name: member }) },
-      h("div.grow", {}, h("strong", {}, theirs(member)), h("small", {}, theirs(village))),
-      h("div.end", {}, left ? badge("quiet", "Left") : leaving ? badge("waiting", "Leaving")
+  const row = ({ member, village, limit, frozen, in_force, left, leaving, opens_with }) =>
+    h("li", {}, h("a.row", { href: opens_with == null ? link("member", { name: member }) : link("admit") },
+      h("div.grow", {}, h("strong", {}, theirs(member)), h("small", {}, theirs(village), opens_with ? ` · opens with ${money(opens_with)}` : "")),
+      h("div.end", {}, opens_with != null ? badge("quiet", "Yet to join") : left ? badge("quiet", "Left") : leaving ? badge("waiting", "Leaving")
         : !in_force ? badge("waiting", "Not yet in force") : frozen ? badge("bad", "Frozen") : h("span", {}, `Limit ${money(limit)}`))));
   function find() {
     const found = search(all, finder.querySelector("input").value, ({ member }) => member);
     showEach(list, found.slice(0, LISTED_MAX), row);
-    count.textContent = found.length > LISTED_MAX ? `The first ${LISTED_MAX} of ${found.length}. Type more to narrow it.` : plural(found.length, "member");
+    const awaited = found.filter(({ opens_with }) => opens_with != null).length;
+    count.textContent = found.length > LISTED_MAX ? `The first ${LISTED_MAX} of ${found.length}. Type more to narrow it.`
+      : plural(found.length - awaited, "member") + (awaited ? `, and ${awaited} yet to join` : "");
   }
   async function refresh() {
     all = await latest();
@@ -90,8 +93,15 @@ function aboutOpening({ member, opening }, all, expected) {
     h("button.plain", {}, "Give them this balance")));
 }
 
+/** The desk knows balances only from its audits. */
+function aboutBalance(audit, member) {
+  if (!audit?.finished || !audit.complete) return h("p.note", {}, "Their balance shows here after a complete ", h("a", { href: link("audit") }, "audit"), ".");
+  return h("p.card", {}, h("span.spread", {}, h("strong", {}, "Balance"), h("span.sum", {}, money(audit.balances[member] ?? 0))),
+    h("small", {}, `At the audit of ${when(audit.as_of_s, desk.clock)}.`));
+}
+
 export async function member({ name }) {
-  const [latest, expected] = [memberFollower(), await get("/v1/steward/expected")];
+  const [latest, expected, audit] = [memberFollower(), await get("/v1/steward/expected"), await get("/v1/steward/audit")];
   const [body, awaited, limit, freezing, opening] = [h("div.stack"), h("div.stack"), h("div.card"), h("div.card"), h("div")];
   const others = h("div.card", {},
     form((typed) => amend("rename", { member: name, name: typed.name.trim() }),
@@ -115,7 +125,7 @@ export async function member({ name }) {
       h("a", { href: link("move", { name }) }, "Move an account to a new key"),
     ]);
     show(opening, [found.opening], () => own.some(({ kind }) => kind === "admit" || kind === "join") && aboutOpening(found, all, expected));
-    show(body, [left, !leaving], () => (left ? gone : [leaving && h("p.note.waiting", {}, "They are leaving."), awaited, limit, freezing, opening, others]));
+    show(body, [left, !leaving], () => (left ? gone : [leaving && h("p.note.waiting", {}, "They are leaving."), aboutBalance(audit, today), awaited, limit, freezing, opening, others]));
   }
   return { title: theirs(name), back: link("members"), tab: "members", body, refresh };
 }

@@ -57,7 +57,9 @@ impl Finding {
             Self::Fault(Fault::NotVoting) => ("Not voting", "see `harrow status` on it"),
             Self::Fault(Fault::BatteryLow) => ("Battery low", "check its panel"),
             Self::Fault(Fault::GaugeStale) => ("Battery gauge stale", "check the script that reads it"),
-            Self::CatchingUp => ("Catching up", "it should do so by itself"),
+            Self::CatchingUp => {
+                ("Was catching up at its last report", "it should finish by itself, so ask for fresh reports")
+            }
             Self::ShortOfAirtime => {
                 ("Short of airtime", "if that is usual, it needs another relay beside it")
             }
