@@ -10,28 +10,18 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use argon2::{Algorithm, Argon2, Params, Version};
 use harrow_charter::MemberId;
-use serde::{Deserialize, Serialize};
 
 use crate::FileError;
 use crate::folder::entropy;
 use crate::{Folder, write_durably};
 
 pub(crate) const FILE: &str = "pins.json";
-const DIGITS: RangeInclusive<usize> = 4..=12;
 /// The leanest of OWASP's equally strong settings, since a handset has little memory.
 const HASH_MEMORY_KIB: u32 = 7 << 10;
-const HASH_PASSES: u32 = 5;
-/// After this many wrong PINs in a row there is a wait, which doubles with each further one. That allows
-/// 16 guesses on the first day, and about one a day from then on.
-const FREE_GUESSES: u32 = 5;
-const FIRST_WAIT_S: u64 = 30;
-const WAIT_S_MAX: u64 = 86_400;
 /// A long day at a stall.
 const SESSION_S: u64 = 12 * 3600;
 /// A page that nobody has touched for longer may be in anyone's hands.
@@ -51,16 +41,7 @@ pub enum PinError {
     Disk(#[from] anyhow::Error),
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-struct Pin {
-    #[serde(with = "hex")]
-    salt: [u8; 32],
-    #[serde(with = "hex")]
-    hash: [u8; 32],
-    misses: u32,
-    #[serde(skip)]
-    missed_s: u64,
-}
+type Pin = harrow_member::pin::Pin<HASH_MEMORY_KIB>;
 
 struct Session {
     /// Hashes compare in constant time.
@@ -110,30 +91,16 @@ impl Pins {
 
     /// Ends the member's sessions too.
     pub fn set(&mut self, member: MemberId, pin: &str) -> Result<(), PinError> {
-        if !DIGITS.contains(&pin.len()) || !pin.bytes().all(|byte| byte.is_ascii_digit()) {
-            return Err(PinError::Malformed);
-        }
-        let salt = entropy();
-        self.save(member, Pin { salt, hash: hash(pin, &salt), misses: 0, missed_s: 0 })?;
+        self.save(member, Pin::new(pin, entropy()).ok_or(PinError::Malformed)?)?;
         self.sessions.remove(&member);
         Ok(())
     }
 
     /// Any PIN will do for a member who has none.
     pub fn check(&mut self, member: MemberId, guess: &str, uptime_s: u64) -> Result<(), PinError> {
-        let Some(pin) = self.pins.get(&member).cloned() else { return Ok(()) };
-        if let Some(beyond) = pin.misses.checked_sub(FREE_GUESSES) {
-            let wait_s = FIRST_WAIT_S.saturating_mul(2_u64.saturating_pow(beyond)).min(WAIT_S_MAX);
-            let left_s = (pin.missed_s + wait_s).saturating_sub(uptime_s);
-            if left_s > 0 {
-                return Err(PinError::Wait(left_s));
-            }
-        }
-        let is_right = blake3::Hash::from(hash(guess, &pin.salt)) == pin.hash;
-        let misses = if is_right { 0 } else { pin.misses.saturating_add(1) };
-        // Right or wrong, a guess makes this one write before any answer, even if it changes nothing. So whoever
-        // pulls the battery in time to stop a miss from being counted has learnt nothing.
-        self.save(member, Pin { misses, missed_s: uptime_s, ..pin })?;
+        let Some(pin) = self.pins.get(&member) else { return Ok(()) };
+        let (is_right, pin) = pin.guess(guess, uptime_s).map_err(PinError::Wait)?;
+        self.save(member, pin)?;
         if is_right { Ok(()) } else { Err(PinError::Wrong) }
     }
 
@@ -193,14 +160,4 @@ impl Pins {
         self.pins = pins;
         Ok(())
     }
-}
-
-fn hash(pin: &str, salt: &[u8; 32]) -> [u8; 32] {
-    let params =
-        Params::new(HASH_MEMORY_KIB, HASH_PASSES, 1, None).expect("these are within Argon2's bounds");
-    let mut hash = [0; 32];
-    Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-        .hash_password_into(pin.as_bytes(), salt, &mut hash)
-        .expect("a request is too short to exceed Argon2's bounds");
-    hash
 }

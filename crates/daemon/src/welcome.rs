@@ -6,21 +6,14 @@
 
 use data_encoding::BASE32_NOPAD;
 use harrow_charter::stewardship::Amendment;
+pub use harrow_member::joining::application_path;
 
 /// Three admissions. It makes a code of about 113 squares a side, which still fits a phone's screen.
 const PART_BYTES_MAX: usize = 1100;
 /// A handset that is further behind than this many codes is given the charter as a file.
 pub const PARTS_MAX: usize = 4;
 
-/// What follows the handset's address in an application's link.
-pub fn application_path(name: &str, edition: u32, slip: &str) -> String {
-    // A QR code packs capitals and digits more tightly than small letters.
-    let (kind, digits) = slip.split_once(':').unwrap_or_default();
-    let name: String = form_urlencoded::byte_serialize(name.as_bytes()).collect();
-    format!("/#/admit?name={name}&edition={edition}&application={kind}:{}", digits.to_uppercase())
-}
-
-/// The same for each part of a welcome, in order.
+/// What follows the handset's address in each part of a welcome, in order.
 pub fn welcome_paths(amendments: &[Amendment]) -> Vec<String> {
     let mut parts: Vec<Vec<u8>> = Vec::new();
     for amendment in amendments {

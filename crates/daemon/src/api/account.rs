@@ -13,8 +13,10 @@ use harrow_charter::MemberId;
 use harrow_charter::stewardship::Membership;
 use harrow_ledger::papers::Order;
 use harrow_ledger::wallet::Held;
+use harrow_member::account::Funds;
+pub(super) use harrow_member::account::{is_spent, payments_of, sum};
 use harrow_node::pairing::{Booking, Entry, Source};
-use harrow_node::{Handset, Notice, Outcome, Payment, Request, Taking, Waiting};
+use harrow_node::{Handset, Notice, Outcome, Payment, Request, Taking};
 use serde::{Deserialize, Serialize};
 
 use super::backups::shelves;
@@ -102,18 +104,13 @@ async fn account(
         }
         let charter = turn.node.charter();
         let (limit, frozen) = (charter.credit_limit(own), charter.is_frozen(own));
-        let (payments, balance) = (payments_of(turn.node, own), turn.node.balance(own).unwrap_or_default());
-        let unspent = || payments.iter().filter(|it| State::of(it) == State::Pending && !is_spent(it));
-        let (pending, funds) = (sum(unspent()), balance + i128::from(limit));
-        let set_aside = unspent()
-            .map(|it| i128::from(it.purchase.amount))
-            .fold(0, |aside, amount| if aside + amount <= funds { aside + amount } else { aside });
+        let payments = payments_of(turn.node, own);
+        let Funds { balance, pending, set_aside, room } = Funds::of(turn.node, own, &payments);
         let departure = match charter.membership(own) {
             Membership::Staying => None,
             Membership::Leaving => Some("leaving".to_owned()),
             Membership::Left => Some("left".to_owned()),
         };
-        let room = if frozen || departure.is_some() { 0 } else { (funds - set_aside).max(0) };
         Ok(Account {
             member: charter.member(own).name.to_owned(),
             currency: charter.stewardship.currency.clone(),
@@ -326,18 +323,4 @@ async fn csv(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) ->
     let listing = listing?;
     let (zone, is_tills) = (listing.zone(&caller)?, listing.is_tills());
     Ok(statement(&caller, Ok(listing)).await?.to_csv(&caller.clock, &zone, is_tills))
-}
-
-pub(super) fn payments_of(handset: &Handset, member: MemberId) -> Vec<Payment> {
-    handset.payments().into_iter().filter(|payment| payment.purchase.payer == member).collect()
-}
-
-/// The balance falls when the witnesses sign, which is before the payee's receipt comes.
-pub(super) fn is_spent(payment: &Payment) -> bool {
-    payment.outcome == Some(Outcome::Completed)
-        || matches!(payment.waiting, Some(Waiting::Receipt | Waiting::PayeeLeft))
-}
-
-pub(super) fn sum<'a>(payments: impl Iterator<Item = &'a Payment>) -> i128 {
-    payments.map(|payment| i128::from(payment.purchase.amount)).sum()
 }

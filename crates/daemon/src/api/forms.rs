@@ -5,7 +5,8 @@ mod till;
 
 use harrow_base::Time;
 use harrow_charter::{Charter, MemberId};
-use harrow_node::{InboxEntry, Obstacle, OutboxEntry, Outcome, PaidFor, Waiting};
+pub use harrow_member::account::State;
+use harrow_node::{InboxEntry, Obstacle, OutboxEntry, PaidFor, Waiting};
 use serde::{Deserialize, Serialize};
 pub use till::{
     Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleForms, SaleState, ServerTotal, Till, TillDay,
@@ -155,45 +156,6 @@ impl Outgoing {
             recipient_left: entry.recipient_left,
             on_its_way: entry.on_its_way,
             delivered: entry.delivered,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum State {
-    Pending,
-    Completed,
-    Refused,
-    Released,
-    /// It came back with a backup older than the witnesses' records. Only the payee may know whether it was paid.
-    Lapsed,
-    /// It is final and the money has moved, but its payee left the exchange without confirming it. Or another disk made
-    /// it, and this one knows of no receipt.
-    Unreceipted,
-}
-
-impl State {
-    pub fn of(payment: &harrow_node::Payment) -> Self {
-        match payment.outcome {
-            Some(outcome) => outcome.into(),
-            None if matches!(payment.waiting, Some(Waiting::Lapsed | Waiting::LapsedUnpaid)) => Self::Lapsed,
-            None if payment.waiting == Some(Waiting::PayeeLeft) => Self::Unreceipted,
-            None => Self::Pending,
-        }
-    }
-
-    pub fn is_paid(self) -> bool {
-        matches!(self, Self::Completed | Self::Unreceipted)
-    }
-}
-
-impl From<Outcome> for State {
-    fn from(outcome: Outcome) -> Self {
-        match outcome {
-            Outcome::Completed => Self::Completed,
-            Outcome::Refused => Self::Refused,
-            Outcome::Released => Self::Released,
         }
     }
 }

@@ -7,7 +7,7 @@ use axum::extract::rejection::JsonRejection;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_charter::MemberId;
-use harrow_charter::keys::{Fingerprint, Secret};
+use harrow_charter::keys::Fingerprint;
 use harrow_charter::stewardship::{AmendmentError, Slip, is_fit_name};
 use serde::{Deserialize, Serialize};
 
@@ -81,11 +81,8 @@ pub(super) fn forget_applicant(folder: &Folder) {
 }
 
 impl Blank {
-    /// A charter that lets other words move the account is not one to join.
     fn admitted(&self, applicant: &Applicant) -> Option<MemberId> {
-        let key = Secret::from_seed(&applicant.seed).enrol().key;
-        let (member, _) = self.charter.directory().find(|(_, member)| *member.key == key)?;
-        (self.charter.stewardship.recovery.get(member) == Some(applicant.recovery)).then_some(member)
+        harrow_member::joining::admitted(&applicant.seed, applicant.recovery, &self.charter)
     }
 
     fn joining(&self) -> Reply<Option<Joining>> {

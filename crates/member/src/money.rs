@@ -1,5 +1,8 @@
 //! Amounts as people write them: `12.50` is 1,250 hundredths.
 
+use alloc::format;
+use alloc::string::String;
+
 use harrow_charter::Amount;
 pub use harrow_charter::show_money as show;
 

@@ -3,10 +3,10 @@
 //! Harrow does not hop between channels or listen before it talks in the sense of those rules, so the
 //! limits here are the ones for a radio that keeps to a duty cycle.
 
-use harrow_base::radio::Band;
 use serde::{Deserialize, Serialize};
 
 use crate::Plan;
+use crate::radio::Band;
 
 /// Limits are on effective radiated power (ERP), which is measured against a dipole.
 pub const DIPOLE_GAIN_DBI: f32 = 2.15;

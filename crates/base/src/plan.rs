@@ -1,5 +1,7 @@
 //! The channel plan, which turns the mesh's channel numbers into frequencies.
 
+use alloc::vec::Vec;
+
 use serde::{Deserialize, Serialize};
 
 use crate::region::{DIPOLE_GAIN_DBI, Region};

@@ -2,7 +2,9 @@
 //!
 //! The charter itself demands only that names differ, so that it reads the same under any version of Unicode's tables.
 
-use std::collections::BTreeSet;
+use alloc::collections::BTreeSet;
+use alloc::string::String;
+use alloc::vec::Vec;
 
 use harrow_charter::{Charter, MemberId};
 use unicode_normalization::UnicodeNormalization;

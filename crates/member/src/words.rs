@@ -1,10 +1,13 @@
 //! Recovery words: 32 bytes as the 24 English words of BIP 39, whose checksum catches most slips.
 
-use bip39::{Error, Mnemonic};
+use alloc::string::{String, ToString};
+use alloc::vec::Vec;
+
+use bip39::{Error, Language, Mnemonic};
 use harrow_charter::keys::{Secret, Words};
 use harrow_charter::{Charter, MemberId};
 
-const WORDS: usize = 24;
+pub const WORDS: usize = 24;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WordsError {
@@ -34,6 +37,14 @@ pub fn read(typed: &str) -> Result<Words, WordsError> {
     }
 }
 
+/// The one word that is spelt so, or begins so. No two begin with the same four letters.
+pub fn complete(typed: &str) -> Option<&'static str> {
+    let typed = typed.to_lowercase();
+    let mut fitting = Language::English.word_list().iter().copied().filter(|word| word.starts_with(&typed));
+    // The list is in order, so a word comes before those that begin with it.
+    fitting.next().filter(|&first| first == typed || fitting.next().is_none())
+}
+
 /// Whose words they are, and the seed of that member's everyday key.
 pub fn holder(words: &Words, charter: &Charter) -> Option<(MemberId, [u8; 32])> {
     let (member, fingerprint) =
@@ -44,12 +55,12 @@ pub fn holder(words: &Words, charter: &Charter) -> Option<(MemberId, [u8; 32])> 
 }
 
 /// The member who has left the exchange, if they are that member's words.
-pub(crate) fn leaver(words: &Words, charter: &Charter) -> Option<MemberId> {
+pub fn leaver(words: &Words, charter: &Charter) -> Option<MemberId> {
     listed(words, charter).find(|&member| charter.has_left(member))
 }
 
 /// The seeds of every key that the member has had, the first first.
-pub(crate) fn seeds(words: &Words, member: MemberId, charter: &Charter) -> Vec<[u8; 32]> {
+pub fn seeds(words: &Words, member: MemberId, charter: &Charter) -> Vec<[u8; 32]> {
     (0..=charter.generation(member)).map(|generation| words.seed(generation)).collect()
 }
 
