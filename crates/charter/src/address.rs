@@ -61,10 +61,47 @@ pub enum Urgency {
     Errand,
 }
 
+/// A parcel's traffic class, as its sender states it. The mesh reads no parcel, so within an [`Urgency`] this is all that
+/// it has by which to rank one, keep it or drop it. Every piece of a long parcel has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Class {
+    /// None of the others: a text, an announcement, upkeep.
+    Plain,
+    /// One payer's order, or what that order is waiting for.
+    Order,
+    /// The orders of several payers.
+    Batch,
+    /// A ward's votes, between its seats or on their way back.
+    Vote,
+    /// A whole certificate, or another paper that proves something to one member.
+    Certificate,
+    /// From end to end: a payment's receipt, or a text's ack.
+    Ack,
+    /// Asks after what is missing, or answers that briefly. Its sender asks again if it is lost.
+    Query,
+    /// What a witness needs to catch up.
+    Sync,
+}
+
+impl Class {
+    pub const ALL: [Self; 8] = [
+        Self::Plain,
+        Self::Order,
+        Self::Batch,
+        Self::Vote,
+        Self::Certificate,
+        Self::Ack,
+        Self::Query,
+        Self::Sync,
+    ];
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Parcel {
     pub to: Address,
     pub urgency: Urgency,
+    pub class: Class,
+    /// For reports only.
     pub purpose: Purpose,
     pub bytes: Vec<u8>,
 }

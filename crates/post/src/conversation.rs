@@ -6,7 +6,7 @@ use harrow_base::bits::{Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, MemberId, Parcel, Tenancy, Urgency};
+use harrow_charter::{Address, Charter, Class, MemberId, Parcel, Tenancy, Urgency};
 
 use crate::Effects;
 use crate::compress::{compress, expand};
@@ -54,7 +54,12 @@ impl Envelope {
         let mut out = self.names.clone();
         message.emit(&mut out);
         self.saying.close(message, body, &mut out);
-        Parcel { to: self.to, urgency, purpose, bytes: out.finish() }
+        let class = match message {
+            Message::Ack(_) => Class::Ack,
+            Message::Probe { .. } | Message::Report { .. } | Message::Refused(..) => Class::Query,
+            Message::Text { .. } | Message::Challenge { .. } | Message::Proof { .. } => Class::Plain,
+        };
+        Parcel { to: self.to, urgency, class, purpose, bytes: out.finish() }
     }
 }
 

@@ -7,7 +7,9 @@ use harrow_base::radio::Purpose;
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::signature::Signature;
 use harrow_charter::stewardship::Amendment;
-use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
+use harrow_charter::{
+    Address, Charter, Class, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId,
+};
 use harrow_ledger::amending::{Ballot, Proposal, Testimony};
 use harrow_ledger::papers::{Checkpoint, Cut, Record, RecordKey, Reference};
 use harrow_ledger::witness::{NetPosition, Position};
@@ -379,7 +381,7 @@ impl Message {
     }
 
     pub(crate) fn to_parcel(&self, to: Address, urgency: Urgency) -> Parcel {
-        Parcel { to, urgency, purpose: Purpose::Upkeep, bytes: self.to_bytes() }
+        Parcel { to, urgency, class: Class::Plain, purpose: Purpose::Upkeep, bytes: self.to_bytes() }
     }
 
     pub fn send(&self, turn: &mut Turn, to: Address, urgency: Urgency) {

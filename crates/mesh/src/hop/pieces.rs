@@ -14,8 +14,11 @@ const HALVES_MAX: usize = 48;
 
 /// Empty if the parcel is too long to send at all.
 pub fn cut(port: Port, from: End, to: End, parcel: &Parcel, one_frame_bytes: usize) -> Vec<Piece> {
-    let piece =
-        |part, bytes: &[u8]| Piece { part, ..Piece::new(port, parcel.urgency, from, to, bytes.into()) };
+    let piece = |part, bytes: &[u8]| Piece {
+        part,
+        class: parcel.class,
+        ..Piece::new(port, parcel.urgency, from, to, bytes.into())
+    };
     if parcel.bytes.len() <= one_frame_bytes {
         return [piece(None, &parcel.bytes)].into();
     }

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 
 use harrow_base::radio::Purpose;
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, Parcel, RelayId, Urgency};
+use harrow_charter::{Address, Class, Parcel, RelayId, Urgency};
 use rand::Rng;
 
 use super::Relay;
@@ -93,8 +93,13 @@ impl Relay {
     }
 
     fn send_about_the_date(&mut self, now: Time, to: RelayId, bytes: Vec<u8>) {
-        let parcel =
-            Parcel { to: Address::Relay(to), urgency: Urgency::Payment, purpose: Purpose::Routing, bytes };
+        let parcel = Parcel {
+            to: Address::Relay(to),
+            urgency: Urgency::Payment,
+            class: Class::Sync,
+            purpose: Purpose::Routing,
+            bytes,
+        };
         self.send(now, Port::Post, parcel);
     }
 }

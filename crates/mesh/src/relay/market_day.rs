@@ -29,7 +29,7 @@ impl Relay {
         {
             self.core.jams.note_market(now, self.visitors.is_large(), self.visitors.is_full());
         }
-        let is_batch = |(_, piece): &(Hop, Piece)| matches!(piece.to, End::Ward(_)) && piece.is_signed();
+        let is_batch = |(_, piece): &(Hop, Piece)| piece.is_submission();
         if atlas.markets.contains(&place.spot) && frame.body.pieces.iter().any(is_batch) {
             self.visitors.hear_batch(now);
         }

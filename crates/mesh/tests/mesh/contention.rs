@@ -2,7 +2,7 @@
 
 use harrow_base::radio::{Band, Purpose};
 use harrow_charter::Urgency::Payment;
-use harrow_charter::{Address, Parcel, WardId};
+use harrow_charter::{Address, Class, Parcel, WardId};
 use harrow_mesh::Port;
 
 use crate::valley::*;
@@ -22,8 +22,13 @@ fn square(channels: u8) -> Valley {
 fn a_stallholder_who_is_paying_still_gives_receipts_if_the_room_is_on_the_common_channel() {
     for (channels, is_given) in [(1, true), (2, true), (8, false)] {
         let mut valley = square(channels);
-        let parcel =
-            Parcel { to: Address::Nearby, urgency: Payment, purpose: Purpose::Acks, bytes: b"paid".into() };
+        let parcel = Parcel {
+            to: Address::Nearby,
+            urgency: Payment,
+            class: Class::Ack,
+            purpose: Purpose::Acks,
+            bytes: b"paid".into(),
+        };
         valley.with(PAYERS.start, |mesh, now| mesh.send(now, Port::Ledger, parcel));
         valley.run(10);
         assert_eq!((PAYERS.end..PAYERS.end + 5).any(|it| valley.has(it, b"paid")), is_given, "{channels}");

@@ -3,7 +3,7 @@
 use harrow_base::radio::Purpose;
 use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_charter::Urgency::{self, Payment, Text};
-use harrow_charter::{Parcel, RelayId, SiteId, Survey, WardId};
+use harrow_charter::{Class, Parcel, RelayId, SiteId, Survey, WardId};
 use harrow_mesh::Port;
 use harrow_mesh::wire::{self, Body, End, Hop, Part, Piece, Speaker};
 
@@ -124,7 +124,13 @@ fn a_visitor_whose_keeper_is_dead_does_not_take_itself_for_home_for_hours() {
 
 /// A wallet's later tries go as texts, and bear no age.
 fn ask_again(valley: &mut Valley, from: usize, to: usize, bytes: &[u8]) {
-    let parcel = Parcel { to: address(to), urgency: Text, purpose: Purpose::Upkeep, bytes: bytes.into() };
+    let parcel = Parcel {
+        to: address(to),
+        urgency: Text,
+        class: Class::Plain,
+        purpose: Purpose::Upkeep,
+        bytes: bytes.into(),
+    };
     valley.with(from, |mesh, now| mesh.send(now, Port::Ledger, parcel));
 }
 

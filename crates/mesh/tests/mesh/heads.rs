@@ -2,7 +2,7 @@
 
 use harrow_base::Duration;
 use harrow_base::radio::Purpose;
-use harrow_charter::{Address, Parcel, Urgency};
+use harrow_charter::{Address, Class, Parcel, Urgency};
 use harrow_mesh::{Event, Port};
 
 use crate::valley::*;
@@ -39,8 +39,13 @@ fn a_handset_that_asks_without_pause_draws_under_a_tenth_of_a_relays_budget() {
     let mut valley = Valley::new(1);
     for count in 0..360 * HOURS {
         let bytes = count.to_le_bytes().repeat(30);
-        let parcel =
-            Parcel { to: Address::Nearby, urgency: Urgency::Payment, purpose: Purpose::Upkeep, bytes };
+        let parcel = Parcel {
+            to: Address::Nearby,
+            urgency: Urgency::Payment,
+            class: Class::Plain,
+            purpose: Purpose::Upkeep,
+            bytes,
+        };
         valley.with(0, |mesh, now| mesh.cry_around(now, Port::Ledger, &parcel, address(ANN)));
         valley.run(10);
     }

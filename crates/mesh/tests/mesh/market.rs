@@ -3,7 +3,7 @@
 use harrow_base::radio::{Answer, Command, Heard, Purpose, SpreadingFactor, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::Urgency::{Payment, Text};
-use harrow_charter::{Address, HandsetId, Parcel, RelayId, Urgency, WardId};
+use harrow_charter::{Address, Class, HandsetId, Parcel, RelayId, Urgency, WardId};
 use harrow_mesh::wire::{self, Body, Speaker};
 use harrow_mesh::{Mesh, Port, Role};
 use rand::SeedableRng;
@@ -18,7 +18,11 @@ fn speak(urgency: Urgency, answers: &[Answer], hours: u64) -> (usize, bool) {
     let mut mesh = Mesh::new(ATLAS.clone(), role, Start::Founding, Dice::seed_from_u64(1), now);
     let (port, to) =
         if urgency == Text { (Port::Post, address(MEG)) } else { (Port::Ledger, Address::Nearby) };
-    mesh.send(now, port, Parcel { to, urgency, purpose: Purpose::Texts, bytes: b"hello".into() });
+    mesh.send(
+        now,
+        port,
+        Parcel { to, urgency, class: Class::Plain, purpose: Purpose::Texts, bytes: b"hello".into() },
+    );
 
     let (end, mut sensings, mut at_once) = (now + Duration::from_secs(3600 * hours), 0, 0);
     let mut beacon_at = now;
@@ -104,10 +108,26 @@ fn they_also_stop_offering_a_seal_of_the_same_batch_from_other_voters() {
 /// For an hour of a market, each of these relays has twice as many seals for it as it has airtime for, and every tenth time
 /// the relay at the west end has one too. Gives how long each of the second half hour's took, by the relay that sent it.
 fn run_dry(valley: &mut Valley, relays: &[usize]) -> Vec<(usize, Option<Duration>)> {
+    run_dry_with(valley, relays, Class::Batch, 160)
+}
+
+/// The same, if what leaves the market has this class and length.
+fn run_dry_with(
+    valley: &mut Valley,
+    relays: &[usize],
+    class: Class,
+    bytes: usize,
+) -> Vec<(usize, Option<Duration>)> {
     let mut sent = Vec::new();
     for number in 0..600u16 {
         if number % 50 == 0 {
-            valley.send(MEG, Address::Ward(WardId(0)), Payment, &number.to_le_bytes().repeat(80));
+            valley.send_as(
+                class,
+                MEG,
+                Address::Ward(WardId(0)),
+                Payment,
+                &number.to_le_bytes().repeat(bytes / 2),
+            );
         }
         valley.run(6);
         for &relay in relays.iter().chain((number % 10 == 0).then_some(&0)) {
@@ -131,6 +151,19 @@ fn a_dry_relay_gives_a_market_the_answers_that_are_still_awaited_and_then_recove
     assert_eq!(valley.with(3, |mesh, now| mesh.load(now).1), Some(0), "nothing stale is left to send");
 }
 
+#[test]
+fn a_batch_of_any_length_tells_relays_that_a_market_trades_and_one_order_does_not() {
+    let is_market = |(class, bytes)| {
+        let waits = run_dry_with(&mut Valley::new(1), &[3], class, bytes);
+        waits.iter().filter(|(relay, wait)| *relay == 3 && wait.is_some_and(|it| it.as_secs() < 60)).count()
+            > 40
+    };
+    assert_eq!(
+        [(Class::Batch, 80), (Class::Batch, 400), (Class::Order, 160)].map(is_market),
+        [true, true, false]
+    );
+}
+
 /// Bug 170. Each ack costs a third of what a seal does, and the sender then lets go of that seal.
 #[test]
 #[should_panic(expected = "were taken and dropped")]
@@ -142,17 +175,21 @@ fn dry_relays_beside_a_market_take_no_answer_that_they_will_drop() {
 
 #[test]
 fn a_handset_in_the_square_leaves_the_common_channel_for_a_seal_and_not_for_upkeep() {
-    let channel_after = |purpose| {
+    let channel_after = |class| {
         let now = Time::from_secs(86_400);
         let role = Role::Handset { id: HandsetId::at(MAX - RELAYS), secret: secret(MAX), forwards: true };
         let mut mesh = Mesh::new(ATLAS.clone(), role, Start::Founding, Dice::seed_from_u64(1), now);
         let to = Address::Relay(RelayId(3));
-        mesh.send(now, Port::Ledger, Parcel { to, urgency: Payment, purpose, bytes: b"well?".into() });
+        mesh.send(
+            now,
+            Port::Ledger,
+            Parcel { to, urgency: Payment, class, purpose: Purpose::Forwarded, bytes: b"well?".into() },
+        );
         let Some(Command::Listen(tuning)) = mesh.poll_radio(now) else { panic!("it tunes in first") };
         tuning.channel
     };
-    assert_ne!(channel_after(Purpose::Orders), 0);
-    assert_eq!(channel_after(Purpose::Upkeep), 0);
+    assert_ne!(channel_after(Class::Order), 0);
+    assert_eq!(channel_after(Class::Plain), 0);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use harrow_base::radio::{Frame, Portion, Purpose};
 use harrow_base::{Duration, Start};
 use harrow_charter::Urgency::{Errand, Payment, Text};
-use harrow_charter::{Address, HandsetId, Parcel, SiteId, Survey};
+use harrow_charter::{Address, Class, HandsetId, Parcel, SiteId, Survey};
 use harrow_mesh::wire;
 use harrow_mesh::{Atlas, Event, Port, Role};
 
@@ -87,7 +87,8 @@ fn large_market_day(seed: u64) -> Valley {
 /// So that a newcomer soon knows where it is.
 fn cry(valley: &mut Valley, relay: usize) {
     let bytes = valley.now.as_secs().to_le_bytes().into();
-    let parcel = Parcel { to: address(relay), urgency: Text, purpose: Purpose::Upkeep, bytes };
+    let parcel =
+        Parcel { to: address(relay), urgency: Text, class: Class::Plain, purpose: Purpose::Upkeep, bytes };
     valley.with(relay, |mesh, now| mesh.cry(now, Port::Ledger, &parcel, &[]));
 }
 
@@ -134,7 +135,7 @@ fn a_payment_from_home_finds_a_payee_who_came_to_market_during_trade() {
         walk(valley, WALKER, MARKET);
         // A payer sends its certificate until it has a receipt.
         for _ in 0..3 {
-            valley.send(STAYER, address(WALKER), Payment, &[9; 60]);
+            valley.send_as(Class::Certificate, STAYER, address(WALKER), Payment, &[9; 60]);
             trade(valley, 200);
         }
         valley.has(WALKER, &[9; 60])

@@ -6,7 +6,7 @@ use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::radio::{Answer, Command, Heard, Purpose, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::Urgency::Payment;
-use harrow_charter::{Address, Charter, Parcel, RelayId};
+use harrow_charter::{Address, Charter, Class, Parcel, RelayId};
 use harrow_mesh::wire::{self, Body, End, Hop, Piece, Speaker};
 use harrow_mesh::{Atlas, Event, Mesh, Port, Role};
 use rand::SeedableRng;
@@ -82,7 +82,11 @@ fn a_poser_under_a_spare_number_draws_a_tenth_of_a_relays_airtime() {
                 Heard { bytes: &bytes, tuning: Tuning { channel: 0, sf: Sf7 }, snr_db: -7.0 },
             );
             let (to, bytes) = (Address::Relay(poser), second.to_le_bytes().into());
-            mesh.send(now, Port::Ledger, Parcel { to, urgency: Payment, purpose: Purpose::Orders, bytes });
+            mesh.send(
+                now,
+                Port::Ledger,
+                Parcel { to, urgency: Payment, class: Class::Order, purpose: Purpose::Orders, bytes },
+            );
         }
         mesh.handle_timeout(now);
         if let Some(Command::Send(frame)) = mesh.poll_radio(now) {

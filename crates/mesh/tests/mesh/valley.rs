@@ -13,8 +13,8 @@ use harrow_base::radio::{Band, Frame, Heard, Purpose, SpreadingFactor, Tuning};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{
-    Address, Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, Parcel, RelayId, Site, SiteId,
-    Survey, Urgency,
+    Address, Amount, Charter, Class, Founding, HandsetId, Link, MemberId, NewMember, Parcel, RelayId, Site,
+    SiteId, Survey, Urgency,
 };
 use harrow_mesh::wire::{self, Body, Speaker};
 use harrow_mesh::{Atlas, Event, Mesh, Port, Role};
@@ -243,9 +243,19 @@ impl Valley {
         Some(outcome)
     }
 
+    /// A long parcel for a ward stands for a batch, and a short one for an order.
     pub fn send(&mut self, from: usize, to: Address, urgency: Urgency, bytes: &[u8]) {
+        let class = match to {
+            Address::Ward(_) if bytes.len() > 100 => Class::Batch,
+            Address::Ward(_) => Class::Order,
+            _ => Class::Plain,
+        };
+        self.send_as(class, from, to, urgency, bytes);
+    }
+
+    pub fn send_as(&mut self, class: Class, from: usize, to: Address, urgency: Urgency, bytes: &[u8]) {
         let port = if urgency == Urgency::Payment { Port::Ledger } else { Port::Post };
-        let parcel = Parcel { to, urgency, purpose: Purpose::Texts, bytes: bytes.into() };
+        let parcel = Parcel { to, urgency, class, purpose: Purpose::Texts, bytes: bytes.into() };
         self.with(from, |mesh, now| mesh.send(now, port, parcel));
     }
 

@@ -34,7 +34,7 @@ fn the_format_does_not_change_by_accident() {
     let (speaker, body) = sample();
     let hex: String =
         wire::seal(&ATLAS, NOON, speaker, &body).0.iter().map(|byte| format!("{byte:02x}")).collect();
-    assert_eq!(hex, "380050f1734f0691532c733c0b1084ef9dea71d49750c81f0f5ac0109f");
+    assert_eq!(hex, "380050c39c8fc6adbbc9aeff9cb0b72382e2dd5461fdea11235ac0109e");
 }
 
 #[test]
@@ -56,6 +56,7 @@ fn a_frame_of_an_earlier_version_is_known_for_one_and_is_not_opened() {
     for (version, hex) in [
         (1, "38005089d2fa070b47059bc1cfec8b695b4cad38dcb8fbc488856a2823302c"),
         (2, "38005084ed75ab016c96675cbca48a2c4c6c485bfc6d8c8f035ac01099"),
+        (4, "380050f1734f0691532c733c0b1084ef9dea71d49750c81f0f5ac0109f"),
     ] {
         let frame = from_hex(hex);
         assert_eq!(wire::version_of(&ATLAS, NOON, &frame), Some(version));

@@ -6,7 +6,7 @@ use harrow_air::RadioId;
 use harrow_base::radio::{Heard, Purpose};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Parcel, Urgency};
+use harrow_charter::{Class, Parcel, Urgency};
 use harrow_mesh::{Event, Mesh, Port, Role};
 use harrow_scenario::Part;
 use rand::SeedableRng;
@@ -41,7 +41,12 @@ impl Bench {
                 Step::Wake if self.wakes[node].take_if(|at| *at == now).is_none() => {}
                 Step::Wake => self.with(now, node, |mesh| mesh.handle_timeout(now)),
                 Step::Say(to, purpose, bytes) => self.with(now, node, |mesh| {
-                    mesh.send(now, Port::Ledger, Parcel { to, urgency: Urgency::Payment, purpose, bytes });
+                    let class = if purpose == Purpose::Orders { Class::Batch } else { Class::Vote };
+                    mesh.send(
+                        now,
+                        Port::Ledger,
+                        Parcel { to, urgency: Urgency::Payment, class, purpose, bytes },
+                    );
                 }),
                 Step::Off => {
                     self.medium.switch_off(RadioId(node as u32));
