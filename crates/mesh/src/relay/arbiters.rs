@@ -33,6 +33,13 @@ pub struct Inquiry {
     asked: BTreeMap<RelayId, ([u8; CHALLENGE_BYTES], Time)>,
 }
 
+impl Inquiry {
+    /// A neighbour could not read this relay, so the last questions may have got no further. It is about to be able to.
+    pub fn hurry(&mut self) {
+        self.rounds = 0;
+    }
+}
+
 /// The post sends nothing to a relay, and nothing at a payment's urgency.
 pub fn is_about_the_date(piece: &Piece) -> bool {
     (piece.port, piece.urgency) == (Port::Post, Urgency::Payment)
