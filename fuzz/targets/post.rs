@@ -14,7 +14,9 @@ impl Cast for Household {
     fn new(stage: &mut Stage, start: Start) -> Self {
         let (members, dice) = (household(HandsetId(0)), Dice::from_rng(&mut stage.dice));
         let holds = |_| Tenancy::Holds(Tenure::default());
-        Self(Post::new(VALLEY.charter.clone(), &members, holds, &Disk::new(), start, dice, stage.now).unwrap())
+        Self(
+            Post::new(VALLEY.charter.clone(), &members, holds, &Disk::new(), start, dice, stage.now).unwrap(),
+        )
     }
 
     fn hear(&mut self, stage: &mut Stage, from: Address, cue: u8, bytes: &[u8]) {

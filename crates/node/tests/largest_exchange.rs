@@ -29,6 +29,7 @@ use harrow_payments::message::{
     Asker, Draft, Listing, Load, Message, Nonce, Paid, Queue, Request, RollCall, Route, Spare, Step, Ticket,
     Trip, Try, Want,
 };
+use harrow_payments::parts::Part;
 
 /// Beyond sixteen bits, and each with a handset of their own.
 const MEMBERS: usize = 66_000;
@@ -165,6 +166,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
     };
     let link = SaleLink::make(&order.order, &memo, &Secret::from_seed(&[1; 32]), charter).unwrap();
     let asker = Address::Guest { near: SPOT, number: u16::MAX };
+    let part = Part { name: batch, count: Part::COUNT_MAX, index: Part::INDICES - 1, bytes: vec![0xff; 150] };
     vec![
         Message::Link { order: order.order, link, wants_receipt: true },
         Message::Roll { call },
@@ -213,6 +215,15 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Cry { certificate: certificate.clone(), load: Some(Load::new(Spare::PLENTY, 3.0)) },
         Message::Seal { ward, batch, tally, spare: Spare::PLENTY },
         Message::Spoiled { batch },
+        Message::Part { ward, part: part.clone() },
+        Message::CallPart {
+            ward,
+            clerk: Address::Guest { near: SPOT, number: u16::MAX },
+            is_answer: true,
+            part: part.clone(),
+        },
+        Message::CryPart { load: None, part },
+        Message::WantParts { batch, count: Part::COUNT_MAX },
         Message::Misdated { batch, stamp: until },
         Message::Ask { ward, request: Request::Reissue((vec![(payer, seq)], None)), attempt },
         Message::Sign { ward, draft: Draft::Reissue(certificate.clone()), route },
@@ -300,6 +311,9 @@ fn every_message_about_money_can_name_the_last_of_everything() {
 /// seven reports show one rival, so the reports then hold five different orders at most.
 #[test]
 fn whatever_goes_with_a_batch_fits_in_a_parcel() {
+    // Only ballots are prevoted on, and batches were while they were this short.
+    const PREVOTED_ORDERS_MAX: u8 = 64;
+    const PREVOTED_BYTES_MAX: usize = 360;
     let order = |random| Order {
         payer: MEMBER,
         seq: 1_000_000,
@@ -313,7 +327,7 @@ fn whatever_goes_with_a_batch_fits_in_a_parcel() {
     let batch = Batch { ward: WARD, stamp: Stamp::at(NOW), round, orders: vec![order(0)] };
     let objections = |seat: usize| {
         let objection = [Objection::Funds, Objection::Locked][seat % 2];
-        (seat, (0..Batch::ORDERS_MAX as u8).map(|place| (place, objection)).collect())
+        (seat, (0..PREVOTED_ORDERS_MAX).map(|place| (place, objection)).collect())
     };
     let tally = Tally { votes: (0..7).map(objections).collect(), signature };
     let report = |seat| {
@@ -323,13 +337,31 @@ fn whatever_goes_with_a_batch_fits_in_a_parcel() {
         )
     };
     let reports = Reports { payer: MEMBER, seq: 1_000_000, by_seat: (0..7).map(report).collect(), signature };
-    let padding = Batch::BYTES_MAX - batch.to_bytes(&CHARTER).len();
+    let padding = PREVOTED_BYTES_MAX - batch.to_bytes(&CHARTER).len();
     let clearance = Some(Clearance { batch: batch.clone(), prevotes: tally });
     let grounds = Some(Grounds { reports, clearance }.into());
     let submission = Submission { batch, signature, grounds, prevotes: None };
     let call = Message::Call { submission, clerk: Address::Guest { near: SPOT, number: u16::MAX } };
     let bytes = call.to_bytes(&CHARTER).len() + padding;
     assert!(bytes <= Parcel::BYTES_MAX, "{bytes}");
+}
+
+#[test]
+fn the_longest_batch_fits_in_a_parcel_with_any_objections_and_its_payers_signature() {
+    for (orders, step) in
+        [1, 64, Batch::ORDERS_MAX].into_iter().flat_map(|it| (1..6).map(move |step| (it, step)))
+    {
+        let objections = |seat: usize| {
+            let objection = [Objection::Funds, Objection::Locked][seat % 2];
+            (seat, (0..orders as u8).rev().step_by(step).map(|place| (place, objection)).collect())
+        };
+        let tally = Tally { votes: (0..7).map(objections).collect(), signature: Signature::NONE };
+        let bytes = tally.to_bytes(&CHARTER);
+        let signature = Signature::NONE.0.len();
+        assert!(bytes.len() <= signature + Tally::objection_bytes_max(orders), "{orders}, {step}");
+        assert!(Batch::BYTES_MAX + 2 * signature + 16 <= Parcel::BYTES_MAX);
+        assert_eq!(Tally::from_bytes(&bytes, &CHARTER), Ok(tally));
+    }
 }
 
 /// These tests take a refund's order for the longest.

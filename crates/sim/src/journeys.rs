@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use harrow_base::bits::Reader;
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::audit::{certificates, chained_votes, open_votes};
-use harrow_ledger::papers::{Batch, Certificate, Record, Wire};
+use harrow_ledger::papers::{Batch, Certificate, Record, Reference, Submission, Wire};
 use harrow_ledger::rules::Seq;
 use harrow_node::{Handset, Notice, Request, Waiting};
 use harrow_payments::message::Message;
+use harrow_payments::parts::{Assembly, Broadcasts};
 use harrow_scenario::{Action, NodeId, Scenario};
 
 use crate::{Happening, Watcher, watcher};
@@ -53,6 +55,9 @@ pub struct Journeys {
     untaken: BTreeMap<MemberId, Vec<Seq>>,
     /// The orders in each aggregator's open batch.
     gathered: BTreeMap<NodeId, Vec<(MemberId, Seq)>>,
+    parts: Assembly<256>,
+    first_parts: BTreeMap<Reference, Time>,
+    broadcasts: Broadcasts,
     /// The certificates that were the first for some payment.
     pub certificates: usize,
 }
@@ -68,13 +73,16 @@ impl Journeys {
             payers: BTreeMap::new(),
             untaken: BTreeMap::new(),
             gathered: BTreeMap::new(),
+            parts: Assembly::default(),
+            first_parts: BTreeMap::new(),
+            broadcasts: Broadcasts::default(),
             certificates: 0,
         }
     }
 
     fn note_message(&mut self, now: Time, node: NodeId, charter: &Charter, bytes: &[u8]) {
-        match Message::from_bytes(bytes, charter) {
-            Ok(Message::Roll { call }) => {
+        match Message::from_bytes(bytes, charter).ok().and_then(|it| self.broadcasts.hear(it, charter)) {
+            Some(Message::Roll { call }) => {
                 let own = self.households[node.index()].clone();
                 call.taken.into_iter().chain(own).for_each(|payer| self.note_taken(now, node, payer));
                 if call.is_last {
@@ -83,8 +91,13 @@ impl Journeys {
                     }
                 }
             }
-            Ok(Message::Submit { submission }) => self.note_submitted(now, &submission.batch),
-            Ok(
+            Some(Message::Submit { submission }) => self.note_submitted(now, &submission.batch),
+            Some(Message::Part { part, .. }) => {
+                let first_at = *self.first_parts.entry(part.name).or_insert(now);
+                let read = |bytes: &[u8]| Submission::parse(&mut Reader::new(bytes), charter).ok();
+                self.parts.add(&part, read).inspect(|it| self.note_submitted(first_at, &it.batch));
+            }
+            Some(
                 Message::Cry { certificate, .. } | Message::Show { record: Record::Certificate(certificate) },
             ) => {
                 for (_, order) in certificate.certified() {

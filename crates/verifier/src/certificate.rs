@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::bits::Bits;
 use crate::directory::{Directory, SEATS};
 
-const ORDERS_MAX: u64 = 64;
+const ORDERS_MAX: u64 = 250;
 const CHAIN_MAX: usize = 4;
 pub const CLAIM: u8 = 5;
 const LEASE: u8 = 6;

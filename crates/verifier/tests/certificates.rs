@@ -175,6 +175,24 @@ fn payees_that_are_counted_from_a_base_are_read_as_the_ledger_wrote_them() {
 }
 
 #[test]
+fn the_longest_certificate_is_read_as_the_ledger_wrote_it_with_an_objection_to_its_last_order() {
+    let charter =
+        Scenario::found(&Recipe { handsets: 400, members: 400, ..Recipe::HAMLET }.draw(1)).unwrap().charter;
+    let ward = charter.member(MemberId(0)).ward;
+    let deed = papers::Deed::Pay { payee: MemberId(1), amount: 100.try_into().unwrap() };
+    let chain = |&payer| (0..4).map(move |seq| papers::Order::plain(payer, seq, deed));
+    let orders = Vec::from_iter(charter.ward(ward).members.iter().flat_map(chain).take(250));
+    assert_eq!(orders.len(), papers::Batch::ORDERS_MAX);
+    let batch = papers::Batch { ward, stamp: papers::Stamp(1), round: 0, orders };
+    let mut tally =
+        papers::Tally { votes: (0..5).map(|seat| (seat, [].into())).collect(), ..Default::default() };
+    tally.votes.insert(2, [(249, harrow_ledger::rules::Objection::Funds)].into());
+    let written = papers::Certificate { batch, tally };
+    let read = Certificate::parse(&written.to_stored(&charter), &exported(&charter)).unwrap();
+    assert_eq!((read.digest(), read.certified().len()), (written.batch.digest(), 249));
+}
+
+#[test]
 fn a_certificate_reads_the_same_after_room_is_made_and_an_earlier_directory_misreads_no_later_one() {
     let mut scenario = Scenario::found(&Recipe::HAMLET.draw(1)).unwrap();
     scenario.appoint_steward(HandsetId(0), 40);

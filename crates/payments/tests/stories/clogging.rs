@@ -201,7 +201,7 @@ fn padded(exchange: &Exchange, mark: Option<Mark>, bytes: usize) -> Submission {
 #[test]
 fn no_batch_leaves_a_certificate_or_a_paper_that_is_too_long_to_hand_on() {
     let marks = [None, Some(Mark::new(1))];
-    for (mark, bytes) in marks.into_iter().cartesian_product([360, 1340]) {
+    for (mark, bytes) in marks.into_iter().cartesian_product([360, 1040, 1340]) {
         let mut exchange = Exchange::with_neighbours(ACCOMPLICES);
         let (witnesses, medium) = (exchange.witnesses(ANN), exchange.charter.clone());
         [handset(ANN), witnesses[6]].into_iter().for_each(|node| exchange.switch_off(node));
@@ -213,6 +213,6 @@ fn no_batch_leaves_a_certificate_or_a_paper_that_is_too_long_to_hand_on() {
         exchange.switch_on(witnesses[6]);
         exchange.wait_s(3 * 3600);
         assert!(exchange.is_awake(witnesses[6]), "{bytes} bytes, {mark:?}");
-        assert_eq!(exchange.audit().payments, usize::from(bytes == 360));
+        assert_eq!(exchange.audit().payments, usize::from(bytes < 1340));
     }
 }

@@ -16,6 +16,7 @@ use harrow_charter::{
 use harrow_ledger::audit::{Audit, audit, certificates};
 use harrow_ledger::papers::{Certificate, Order, Record, SaleNumber, Stamp, Submission, Wire};
 use harrow_payments::message::Message;
+use harrow_payments::parts::Broadcasts;
 use harrow_payments::wallet::pairing::{Sale, Till};
 use harrow_payments::wallet::{
     Notice, Origin, Outcome, PaidFor, PayError, Payment, Purchase, SaleOpening, SaleTerms, Taking, Terms,
@@ -270,6 +271,7 @@ pub struct Exchange {
     pub last_urgency: BTreeMap<Address, Urgency>,
     pub notices: Vec<(Address, Notice)>,
     /// The keys that these members' handsets start with, in place of their first.
+    broadcasts: BTreeMap<Address, Broadcasts>,
     pub moved_keys: BTreeMap<MemberId, Secret>,
     /// The charters of those who have missed an amendment.
     stale: BTreeMap<Address, Charter>,
@@ -334,6 +336,7 @@ impl Exchange {
             moved_keys: BTreeMap::new(),
             asked_about: BTreeSet::new(),
             stale: BTreeMap::new(),
+            broadcasts: BTreeMap::new(),
             running: BTreeMap::new(),
             in_flight: VecDeque::new(),
             is_lost: Box::new(|_, _, _| false),
@@ -830,6 +833,8 @@ impl Exchange {
                 continue;
             }
             let is_named = node == to || to == Address::Nearby && is_relay(node) == is_relay(from);
+            let broadcasts = self.broadcasts.entry(node).or_default();
+            let Some(message) = &broadcasts.hear(message.clone(), &self.charter) else { continue };
             self.with_machine(node, |machine, turn| match machine {
                 Machine::Witness(witness) if is_named => witness.handle_message(turn, from, message),
                 Machine::Witness(witness) => witness.handle_overheard(turn, from, message),

@@ -13,7 +13,11 @@ use crate::exchange::*;
 pub const STRANGER: Address = GUEST;
 
 pub fn market(scarcity: f32) -> Exchange {
-    let mut exchange = Exchange::with_neighbours(20);
+    market_of(20, scarcity)
+}
+
+pub fn market_of(neighbours: u32, scarcity: f32) -> Exchange {
+    let mut exchange = Exchange::with_neighbours(neighbours);
     exchange.market = Some(scarcity);
     announce(&mut exchange, VENDOR, 8);
     exchange.wait_s(1);

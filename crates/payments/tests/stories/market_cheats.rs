@@ -8,11 +8,14 @@ use harrow_payments::wallet::Outcome::Completed;
 
 use crate::cheats::{order, signed_by};
 use crate::exchange::*;
-use crate::market::{STRANGER, announce, market};
+use crate::market::{STRANGER, announce, market, market_of};
 
 /// Ann pays, and finds that she is the clerk.
 fn with_a_clerk() -> (Exchange, harrow_base::RequestId) {
-    let mut exchange = market(0.0);
+    with_a_clerk_in(market(0.0))
+}
+
+fn with_a_clerk_in(mut exchange: Exchange) -> (Exchange, harrow_base::RequestId) {
     let request = exchange.pay(ANN, BEN, 100);
     exchange.wait_until_said(|message| matches!(message, Message::Roll { .. }));
     (exchange, request)
@@ -39,8 +42,9 @@ fn batches(exchange: &Exchange) -> impl Iterator<Item = &Batch> {
 
 #[test]
 fn a_clerk_whose_tray_was_stuffed_to_the_brim_can_still_add_a_payment_of_its_own() {
-    let (mut exchange, first) = with_a_clerk();
-    for (neighbour, orders) in (1..=16).zip([3].into_iter().chain([4; 15])) {
+    let (mut exchange, first) = with_a_clerk_in(market_of(63, 0.0));
+    exchange.piece_bytes = 1200;
+    for (neighbour, orders) in (1..=63).zip([1].into_iter().chain([4; 62])) {
         forge_offer(&mut exchange, MemberId(VENDOR.0 + neighbour), orders);
     }
     exchange.wait_s(1);
@@ -54,7 +58,7 @@ fn a_clerk_whose_tray_was_stuffed_to_the_brim_can_still_add_a_payment_of_its_own
 /// With frames as they are, a clerk closes its batch long before that. With longer ones it must halve it.
 #[test]
 fn absurd_offers_do_not_make_a_batch_too_long_for_the_ward() {
-    for piece_bytes in [180, 600] {
+    for piece_bytes in [180, 600, 1400] {
         let (mut exchange, request) = with_a_clerk();
         exchange.piece_bytes = piece_bytes;
         let room = Address::Room(exchange.charter.member(ANN).ward);
@@ -70,7 +74,7 @@ fn absurd_offers_do_not_make_a_batch_too_long_for_the_ward() {
             );
         }
         exchange.wait_s(300);
-        assert!(batches(&exchange).all(|it| it.to_bytes(&exchange.charter).len() <= Batch::BYTES_MAX));
+        assert!(batches(&exchange).all(|it| !it.is_too_long(&exchange.charter)));
         assert_eq!(exchange.outcome(request), Some(Completed));
     }
 }

@@ -107,7 +107,12 @@ pub(super) fn gaps(batch: &Batch, charter: &Charter) -> Vec<u64> {
     batch.orders.iter().map(gap).collect()
 }
 
-pub(super) fn emit_tally(tally: &Tally, to: &mut Writer) {
+fn emit_tally(tally: &Tally, to: &mut Writer) {
+    emit_tally_with(tally, to, |to, place, _| to.number(place.into(), 3));
+}
+
+/// `emit_place` is also given the place after that of the vote's last objection.
+pub(super) fn emit_tally_with(tally: &Tally, to: &mut Writer, emit_place: impl Fn(&mut Writer, u8, u8)) {
     (0..SEATS).for_each(|seat| to.flag(tally.votes.contains_key(&seat)));
     // Witnesses nearly always agree, so each vote is written only where it differs from the one before.
     let mut before = &Objections::new();
@@ -115,8 +120,9 @@ pub(super) fn emit_tally(tally: &Tally, to: &mut Writer) {
         to.flag(objections != before);
         if objections != core::mem::replace(&mut before, objections) {
             to.number(objections.len() as u64, 0);
+            let mut next = 0;
             for (&place, &objection) in objections {
-                to.number(place.into(), 3);
+                emit_place(to, place, core::mem::replace(&mut next, place.saturating_add(1)));
                 to.index(objection as usize, OBJECTIONS.len());
             }
         }
@@ -124,14 +130,22 @@ pub(super) fn emit_tally(tally: &Tally, to: &mut Writer) {
     to.bytes(&tally.signature.0);
 }
 
-pub(super) fn parse_tally(from: &mut Reader) -> Result<Tally, Malformed> {
+fn parse_tally(from: &mut Reader) -> Result<Tally, Malformed> {
+    parse_tally_with(from, |from, _| from.number(3))
+}
+
+pub(super) fn parse_tally_with(
+    from: &mut Reader,
+    parse_place: impl Fn(&mut Reader, u64) -> Result<u64, Malformed>,
+) -> Result<Tally, Malformed> {
     let (mut votes, mut objections) = (BTreeMap::new(), Objections::new());
     let has_voted = (0..SEATS).map(|_| from.flag()).collect::<Result<Vec<_>, _>>()?;
     for seat in (0..SEATS).filter(|&seat| has_voted[seat]) {
         if from.flag()? {
-            let count = from.number(0)?;
+            let (count, mut next) = (from.number(0)?, 0);
             let objection = |_| {
-                let place = listed(from.small(3)?, Batch::ORDERS_MAX)? as u8;
+                let place = u8::try_from(parse_place(from, next)?).map_err(|_| Malformed)?;
+                next = listed(place.into(), Batch::ORDERS_MAX)? as u64 + 1;
                 Ok((place, OBJECTIONS[from.index(OBJECTIONS.len())?]))
             };
             objections = (0..count).map(objection).collect::<Result<_, _>>()?;

@@ -70,6 +70,11 @@ impl Hearsay {
         checked.or_else(|| submission.verify_in_part(turn.charter, turn.verifier)).map(Verified::cloned)
     }
 
+    /// A batch is taken if it is genuine and could be handed on with its votes.
+    pub fn admit(&self, turn: &Turn, submission: &Submission) -> Option<Verified<Submission>> {
+        (!submission.batch.is_too_long(turn.charter)).then(|| self.verify(turn, submission))?
+    }
+
     pub fn certificate<'a>(&self, batch: Reference, books: &'a Books) -> Option<&'a Certificate> {
         match books.record(self.rumours.get(&batch)?.sealed.as_ref()?)? {
             Record::Certificate(certificate) => Some(certificate),
@@ -93,13 +98,17 @@ impl Hearsay {
         self.rumour(now, batch).called_at.get_or_insert(now);
     }
 
+    pub fn note_part_called(&mut self, now: Time, batch: Reference) {
+        self.rumour(now, batch).called_at = Some(now);
+    }
+
     pub fn was_called_since(&self, batch: Reference, time: Time) -> bool {
         self.rumours.get(&batch).is_some_and(|rumour| rumour.called_at >= Some(time))
     }
 
     /// The answer to a peer's question may do for this witness too.
     pub fn hear_want(&mut self, turn: &mut Turn, want: Want) {
-        if let Want::Seal(batch) | Want::Batch(batch) = want
+        if let Want::Seal(batch) | Want::Batch(batch, _) = want
             && let Some(ask_at) = self.rumours.get_mut(&batch).and_then(|rumour| rumour.ask_at.as_mut())
         {
             *ask_at = turn.after_about(PATIENCE.first).max(*ask_at);
@@ -134,7 +143,7 @@ impl Hearsay {
 }
 
 impl Votes {
-    /// Remembers a batch if it is genuine and could be handed on with its votes. `None` if it is not.
+    /// Remembers a batch. `None` if it is not [admitted](Hearsay::admit).
     pub fn hear_batch(
         &mut self,
         turn: &mut Turn,
@@ -142,11 +151,18 @@ impl Votes {
         submission: Submission,
         clerk: Address,
     ) -> Option<Events> {
+        let submission = self.hearsay.admit(turn, &submission)?;
+        Some(self.keep_batch(turn, me, submission, clerk))
+    }
+
+    pub(super) fn keep_batch(
+        &mut self,
+        turn: &mut Turn,
+        me: &mut Replica,
+        submission: Verified<Submission>,
+        clerk: Address,
+    ) -> Events {
         let batch = submission.batch.reference();
-        if submission.batch.is_too_long(turn.charter) {
-            return None;
-        }
-        let submission = self.hearsay.verify(turn, &submission)?;
         let sealed = self.hearsay.certificate(batch, me.core.books());
         let is_clash = sealed.is_some_and(|it| it.batch != submission.batch);
         let rumour = self.hearsay.rumour(turn.now, batch);
@@ -159,7 +175,7 @@ impl Votes {
             rumour.tally.take().map_or(Vec::new(), |it| self.hear_seal(turn, me, None, batch, it));
         self.guests.hear_batch(turn.now, batch);
         events.push(Event::Unblocked);
-        Some(events)
+        events
     }
 
     /// A till would take a misdated payment for an earlier one, and a batch that is postdated, or older than a start, gets no vote.
@@ -207,6 +223,7 @@ impl Votes {
         tally: Tally,
     ) -> Events {
         self.guests.forget(batch);
+        self.gathering.stand_down(batch);
         tally.votes.keys().for_each(|&voter| me.note_life(turn.now, voter));
         self.lobby.hear_end(batch);
         let rumour = self.hearsay.rumour(turn.now, batch);
@@ -244,12 +261,13 @@ impl Votes {
                 .cheapest_peer(turn, involved.others().with(me.seat))
                 .filter(|&peer| me.topology.is_in_earshot(me.seat, peer));
             let anyone = me.cheapest_peer(turn, Seats::default());
+            let held = self.gathering.held(batch);
             let rumour = self.hearsay.rumour(turn.now, batch);
             let peer = peer.filter(|_| rumour.asks == 0).or(anyone);
             rumour.asks += 1;
             rumour.ask_at =
                 (rumour.asks < ASKS_MAX).then(|| turn.after_about(PATIENCE.after(2 * rumour.asks - 1)));
-            let want = if rumour.submission.is_some() { Want::Seal(batch) } else { Want::Batch(batch) };
+            let want = if rumour.submission.is_some() { Want::Seal(batch) } else { Want::Batch(batch, held) };
             // A ward that is short of airtime has better uses for it. What is needed will be asked for then.
             if let Some(peer) = peer.filter(|_| turn.carrier.reserve() > Duration::from_secs(1)) {
                 me.want(turn, peer, want);

@@ -5,7 +5,7 @@ use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{Address, MemberId, Urgency};
+use harrow_charter::{Address, MemberId, SEATS, Urgency};
 
 use super::Votes;
 use super::guests::SLOT;
@@ -28,6 +28,12 @@ impl Supplies {
     }
 
     pub fn hear_peer(&mut self, said: &Message) {
+        // One part is as good as another.
+        if let Message::CallPart { part, is_answer: true, .. } = said {
+            let is_alike = |(_, owed): &(_, _)| matches!(owed, Message::CallPart { part: it, .. } if it.name == part.name);
+            let same = self.0.iter().position(|(_, owed)| owed == said);
+            same.or(self.0.iter().position(is_alike)).map(|place| self.0.remove(place));
+        }
         self.0.retain(|(_, owed)| match (owed, said) {
             (Message::Seal { batch, .. }, Message::Seal { batch: other, .. }) => batch != other,
             (Message::Seal { batch, .. }, Message::Show { record: Record::Certificate(it) }) => {
@@ -56,6 +62,10 @@ impl Votes {
         let is_aloud = me.aloud_to(peer) == Address::Nearby && want != Want::Word;
         let place = me.topology.place_among(first.iter().fold(asked, Seats::without), me.seat, peer);
         let slots = if first.contains(me.seat) { 0 } else { first.count() as u32 * FIRSTS_SLOTS + place };
+        // Whoever has the whole batch can make a part that serves every seat, and so goes first.
+        let has_only_parts =
+            matches!(want, Want::Batch(batch, _) if self.hearsay.submission(batch).is_none());
+        let slots = slots + if has_only_parts { SEATS as u32 } else { 0 };
         for answer in self.answers(turn, me, want) {
             if !is_aloud {
                 turn.send(me.address_of(peer), Urgency::Payment, &answer);
@@ -80,28 +90,27 @@ impl Votes {
     }
 
     fn answers(&self, turn: &Turn, me: &Replica, want: Want) -> Vec<Message> {
-        let batch = match want {
-            Want::Account(payer, next, held) => return account_answers(me, payer, next, held),
-            Want::Word => return Vec::from_iter(me.is_awake().then_some(Message::Awake { ward: me.ward })),
-            Want::Seal(batch) | Want::Batch(batch) => batch,
+        let seal = |batch| {
+            let (tally, spare) =
+                (self.hearsay.seal(batch, me.core.books())?, Spare::of(turn.carrier.reserve()));
+            Some(Message::Seal { ward: me.ward, batch, tally: tally.clone(), spare })
         };
-        let answer = match (want, self.hearsay.certificate(batch, me.core.books())) {
-            (Want::Seal(_), _) => self.hearsay.seal(batch, me.core.books()).map(|tally| Message::Seal {
-                ward: me.ward,
-                batch,
-                tally: tally.clone(),
-                spare: Spare::of(turn.carrier.reserve()),
-            }),
-            (_, Some(certificate)) => {
-                Some(Message::Show { record: Record::Certificate(certificate.clone()) })
+        match want {
+            Want::Account(payer, next, held) => account_answers(me, payer, next, held),
+            Want::Word => Vec::from_iter(me.is_awake().then_some(Message::Awake { ward: me.ward })),
+            Want::Seal(batch) => Vec::from_iter(seal(batch)),
+            Want::Batch(batch, held) => {
+                let mut answers = self.calls(turn, me, batch, held);
+                match (self.hearsay.certificate(batch, me.core.books()), answers.first()) {
+                    (Some(_), Some(Message::CallPart { .. })) => answers.extend(seal(batch)),
+                    (Some(it), _) => {
+                        answers = [Message::Show { record: Record::Certificate(it.clone()) }].into()
+                    }
+                    _ => {}
+                }
+                answers
             }
-            (_, None) => self
-                .hearsay
-                .submission(batch)
-                .cloned()
-                .map(|(submission, clerk)| Message::Call { submission: submission.into_inner(), clerk }),
-        };
-        answer.into_iter().collect()
+        }
     }
 }
 

@@ -20,6 +20,7 @@ use super::telling::name_a_gap;
 use crate::message::{Message, Spare, Step, Want};
 use crate::papers::{Order, Phase, RecordKey, Reference, Seat, Seats, Stamp, Submission, Tally};
 use crate::parameters::backfill::ABANDONED_AFTER;
+use crate::parts::Indices;
 use crate::rules::Objection;
 use crate::turn::Turn;
 use crate::witness::replica::Replica;
@@ -112,9 +113,10 @@ impl Votes {
             tally: Tally::default(),
             prevotes: None,
         };
-        if let Some((submission, clerk)) = self.hearsay.submission(batch).cloned() {
-            let submission = submission.into_inner();
-            turn.send(Address::Seats(me.ward), Urgency::Payment, &Message::Call { submission, clerk });
+        if !self.gathering.was_called(batch) {
+            for call in self.calls(turn, me, batch, Indices::default()) {
+                turn.send(Address::Seats(me.ward), Urgency::Payment, &call);
+            }
             self.hearsay.note_call(turn.now, batch);
         }
         self.entertain(turn, me, Guest::new(turn.now, None, step, 0))
@@ -163,6 +165,7 @@ impl Votes {
         }
         step.tally.votes.keys().for_each(|&voter| me.note_life(turn.now, voter));
         self.guests.hear_step(&step);
+        self.gathering.stand_down(batch);
         self.note_means(turn, me, &step);
         if self.hearsay.certificate(batch, me.core.books()).is_none() {
             self.lobby.hear_of_tour(turn.now, batch);
@@ -288,7 +291,7 @@ impl Votes {
         match guest.wait {
             Wait::Turn => guest.let_others_go(turn.now),
             Wait::Others => {
-                me.want(turn, from, Want::Batch(guest.step.batch));
+                me.want(turn, from, Want::Batch(guest.step.batch, self.gathering.held(guest.step.batch)));
                 guest.wait_for(Wait::Batch, turn.now + HOLD * 2);
             }
             // Handed back, unless it was itself handed back to this seat.
