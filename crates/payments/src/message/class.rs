@@ -16,14 +16,18 @@ impl Message {
             {
                 Class::Order
             }
+            Self::Part { .. } | Self::CallPart { .. } => Class::Batch,
             Self::Offer { .. } => Class::Order,
             Self::Tour { .. } | Self::Seal { .. } => Class::Vote,
-            Self::Cry { .. } | Self::Show { .. } | Self::Signed { .. } | Self::History { .. } => {
-                Class::Certificate
-            }
+            Self::Cry { .. }
+            | Self::CryPart { .. }
+            | Self::Show { .. }
+            | Self::Signed { .. }
+            | Self::History { .. } => Class::Certificate,
             Self::Receipt { .. } | Self::Receipts { .. } => Class::Ack,
             Self::Link { .. }
             | Self::Spoiled { .. }
+            | Self::WantParts { .. }
             | Self::Misdated { .. }
             | Self::WantReceipt { .. }
             | Self::Missed { .. }
