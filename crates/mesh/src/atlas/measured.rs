@@ -45,6 +45,7 @@ impl Atlas {
                 atlas.set_link(from, to, snr_db.max(least_db));
             }
         }
+        atlas.markets_in_earshot = atlas.find_markets_in_earshot();
         atlas.hops_into = atlas.find_ways().into_iter().map(Cow::Owned).collect();
         for (ways, old_ways) in atlas.hops_into.iter_mut().map(Cow::to_mut).zip(&surveyed.hops_into) {
             ways.iter_mut().for_each(|way| way.fall = f32::INFINITY);

@@ -34,7 +34,7 @@ impl Strangers {
         let is_strangers = |order: &Order| {
             order.payment().is_some_and(|(to, _)| to == payee) && !turn.charter.is_member(order.payer)
         };
-        if heard.certificate.certified().any(|(_, order)| is_strangers(order)) && heard.is_genuine(turn) {
+        if heard.certificate.certifies_any(is_strangers) && heard.is_genuine(turn) {
             keep(&mut self.waiting, heard);
             self.is_news = true;
         }
