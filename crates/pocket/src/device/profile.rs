@@ -1,0 +1,57 @@
+//! What the firmware keeps beside the node's rows: whose handset it is, and what they have read.
+
+use alloc::collections::BTreeMap;
+use alloc::string::String;
+
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_charter::MemberId;
+use harrow_charter::keys::Fingerprint;
+use serde::{Deserialize, Serialize};
+
+/// The daemon's format of rows, which the firmware shares. It has had no other, so it has no migration yet.
+pub const ROWS_FORMAT: u32 = 16;
+
+pub const FORMAT: Table<(), u32> = Table::new(0xf0);
+const PROFILE: Table<(), Profile> = Table::new(0xf1);
+/// For a member and a sender, the number of the first text that is unread.
+pub const READ: Table<(MemberId, MemberId), u64> = Table::new(0xf2);
+pub const TABLES: [u8; 3] = [FORMAT.prefix, PROFILE.prefix, READ.prefix];
+
+/// It guards the keypad and not the flash, where the key lies beside it. So its hash need not be dear.
+pub type Pin = harrow_member::pin::Pin<64>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Profile {
+    pub residents: BTreeMap<MemberId, Resident>,
+    pub applicant: Option<Applicant>,
+    /// The flash has lost rows, and nobody has dismissed the warning.
+    pub has_lost_rows: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Resident {
+    pub seed: [u8; 32],
+    pub pin: Pin,
+}
+
+/// Someone whose key the handset's charter does not list yet. The words are not kept.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Applicant {
+    pub seed: [u8; 32],
+    pub recovery: Fingerprint,
+    /// What to show the steward. There is none if the words were made on another handset.
+    pub link: Option<String>,
+    /// As the steward has said. The handset speaks under it, to ask the relays for the admission.
+    pub number: Option<MemberId>,
+}
+
+impl Profile {
+    pub fn load(rows: &Disk) -> Result<Self, Damaged> {
+        Ok(PROFILE.rows(rows).next().transpose()?.map(|((), profile)| profile).unwrap_or_default())
+    }
+
+    pub fn put(&self, writes: &mut Writes) {
+        FORMAT.put(writes, &(), &ROWS_FORMAT);
+        PROFILE.put(writes, &(), self);
+    }
+}

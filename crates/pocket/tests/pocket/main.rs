@@ -1,0 +1,6 @@
+mod chip;
+mod joining;
+mod screens;
+mod store;
+mod troubles;
+mod valley;
