@@ -108,6 +108,11 @@ impl Live {
         *behind_cut = sites;
     }
 
+    /// For a node that something other than a process of this program stands in for.
+    pub fn switch_radio(&self, node: NodeId, is_on: bool) {
+        self.air.befall(if is_on { Action::On(node) } else { Action::Off(node) });
+    }
+
     /// Returns once the node is answering.
     pub async fn switch_on(&self, node: NodeId) -> Result<()> {
         let (mut processes, client) = (self.processes.lock().await, Client(self.folder(node)));

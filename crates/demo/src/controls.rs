@@ -16,7 +16,8 @@ use serde_json::{Value, json};
 
 use crate::valley::{SHOPPER, STALLHOLDER, STEWARD};
 
-type Shared = State<Arc<Live>>;
+/// With the node whose radio the pocket handset has. No process runs there.
+type Shared = State<(Arc<Live>, Option<NodeId>)>;
 
 #[derive(Deserialize)]
 #[serde(tag = "do", rename_all = "lowercase")]
@@ -44,16 +45,16 @@ struct Cursor {
     after: u64,
 }
 
-pub fn routes(live: Arc<Live>) -> Router {
+pub fn routes(live: Arc<Live>, pocket: Option<NodeId>) -> Router {
     Router::new()
         .route("/v1/valley", get(valley))
         .route("/v1/frames", get(frames))
         .route("/v1/mischief", post(make))
-        .with_state(live)
+        .with_state((live, pocket))
         .merge(harrow_pages::routes("demo"))
 }
 
-async fn valley(State(live): Shared) -> Json<Value> {
+async fn valley(State((live, pocket)): Shared) -> Json<Value> {
     let (scenario, cut, on) = (live.scenario(), live.behind_cut(), live.running().await);
     let charter = &scenario.charter;
     let sites = charter.survey.sites.iter().enumerate().map(|(index, site)| {
@@ -72,6 +73,7 @@ async fn valley(State(live): Shared) -> Json<Value> {
             "name": node.name,
             "site": node.site,
             "on": on.contains(&id),
+            "pocket": pocket == Some(id),
             "relay": scenario.is_relay(id),
             "witness": matches!(node.part, Part::Relay(relay) if is_witness(relay)),
             "members": members,
@@ -86,7 +88,7 @@ async fn valley(State(live): Shared) -> Json<Value> {
 }
 
 async fn frames(
-    State(live): Shared,
+    State((live, _)): Shared,
     cursor: Result<Query<Cursor>, QueryRejection>,
 ) -> Result<Json<Value>, Problem> {
     let frames = live.frames_after(cursor?.after).into_iter().map(|frame| {
@@ -97,14 +99,15 @@ async fn frames(
 }
 
 async fn make(
-    State(live): Shared,
+    State((live, pocket)): Shared,
     form: Result<Json<Mischief>, JsonRejection>,
 ) -> Result<Json<Value>, Problem> {
     let scenario = live.scenario();
+    let find = |name: &str| find(scenario, name, pocket);
     match form?.0 {
-        Mischief::Kill { node } => live.kill(find(scenario, &node)?).await?,
-        Mischief::Start { node } => live.switch_on(find(scenario, &node)?).await?,
-        Mischief::Lose { node } => live.lose(find(scenario, &node)?).await?,
+        Mischief::Kill { node } => live.kill(find(&node)?).await?,
+        Mischief::Start { node } => live.switch_on(find(&node)?).await?,
+        Mischief::Lose { node } => live.lose(find(&node)?).await?,
         Mischief::Cut { villages } => {
             let sites = scenario.charter.survey.sites.iter().enumerate();
             live.cut(
@@ -116,15 +119,15 @@ async fn make(
         }
         Mischief::Heal => {
             live.cut(Vec::new());
-            for node in scenario.node_ids() {
+            for node in scenario.node_ids().filter(|&it| Some(it) != pocket) {
                 live.switch_on(node).await?;
             }
         }
     }
-    Ok(valley(State(live)).await)
+    Ok(valley(State((live, pocket))).await)
 }
 
-fn find(scenario: &Scenario, name: &str) -> Result<NodeId, Problem> {
-    let found = scenario.node_ids().find(|&node| scenario.node(node).name == name);
+fn find(scenario: &Scenario, name: &str, pocket: Option<NodeId>) -> Result<NodeId, Problem> {
+    let found = scenario.node_ids().find(|&node| scenario.node(node).name == name && Some(node) != pocket);
     found.ok_or_else(|| Problem::invalid(format!("node: there is no {name:?}: pick one from /v1/valley")))
 }

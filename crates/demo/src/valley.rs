@@ -7,13 +7,15 @@ use harrow_scenario::draft::{HandsetRow, Line, LinkRow, MemberRow, Settings, Sit
 pub const SHOPPER: &str = "Ada";
 pub const STALLHOLDER: &str = "Bruno";
 pub const STEWARD: &str = "Sam";
+/// A visitor with a pocket handset, if the demo has its firmware.
+pub const POCKETEER: &str = "Pia";
 /// A blank handset at the market, for whoever wants to join.
 pub const SPARE: &str = "spare";
 pub const VACANCIES_PER_SPOT: usize = 4;
 /// They pay the stall and text each other by themselves.
 pub const REGULARS: [&str; 5] = ["Edith", "Farid", "Greta", "Hugo", "Ines"];
 
-const MARKET: &str = "market";
+pub const MARKET: &str = "market";
 const CREDIT_LIMIT: u64 = 20_000;
 
 /// Each with its village, and its kilometres east and north.

@@ -83,6 +83,10 @@ pub struct Counts {
     pub sent: u32,
     pub paid: u32,
     pub taken: u32,
+    pub airtime: Duration,
+    /// The turns in which it saved anything, and the keys and values of those.
+    pub saves: u32,
+    pub saved_bytes: usize,
 }
 
 pub struct Player {
@@ -140,15 +144,24 @@ impl Player {
     }
 
     fn poll(&mut self, now: Time) {
+        let saved_before = self.counts.saved_bytes;
         while let Some(output) = self.handset.as_mut().and_then(|handset| handset.poll_output(now)) {
             match output {
                 Output::Radio(Command::Send(frame)) => {
+                    self.counts.airtime +=
+                        self.atlas.charter().band.time_on_air(frame.tuning.sf, frame.bytes.len());
                     self.unconfirmed.push_back((frame.tuning, frame.bytes))
                 }
                 Output::Show(Notice::Shown { outcome: Outcome::Completed, .. }) => self.counts.paid += 1,
                 Output::Show(Notice::Received(_)) => self.counts.taken += 1,
+                Output::Save(writes) => {
+                    let sizes =
+                        writes.0.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len));
+                    self.counts.saved_bytes += sizes.sum::<usize>();
+                }
                 _ => {}
             }
         }
+        self.counts.saves += u32::from(self.counts.saved_bytes > saved_before);
     }
 }

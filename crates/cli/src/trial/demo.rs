@@ -17,6 +17,15 @@ pub struct Args {
     /// Bring one more member to the market
     #[arg(long, value_name = "NAME")]
     visitor: Vec<String>,
+    /// Bring a pocket handset too, running this program on an emulated board. `scripts/pocket` builds and passes it
+    #[arg(long, value_name = "FIRMWARE")]
+    pocket: Option<PathBuf>,
+    /// Serve no page: have a newcomer join, pay, write and lose power on the pocket handset, and fail if anything is amiss
+    #[arg(long, requires = "pocket")]
+    check: bool,
+    /// Keep pictures of the check's screens in this folder
+    #[arg(long, value_name = "FOLDER", requires = "check")]
+    pictures: Option<PathBuf>,
     /// Serve its page on this port of 127.0.0.1 [default: any that is free]
     #[arg(long)]
     port: Option<u16>,
@@ -35,11 +44,18 @@ pub fn run(args: Args) -> Result<()> {
         speed: args.speed,
         is_quiet: args.quiet,
         visitors: args.visitor,
+        pocket: args.pocket,
         port: args.port.unwrap_or(0),
     };
     process::runtime()?.block_on(async {
         let interrupted = harrow_daemon::interruption()?;
         let demo = Demo::start(options, scratch.path()).await?;
+        if args.check {
+            return tokio::select! {
+                () = interrupted => Err(anyhow::anyhow!("the check was interrupted")),
+                checked = demo.check_pocket(args.pictures) => checked,
+            };
+        }
         println!("A valley is running, each relay and handset as a process of its own, over simulated LoRa.");
         println!("Open this address in a browser. Ctrl-C ends it all.\n\n    {}\n", demo.link());
         println!(

@@ -1,6 +1,7 @@
 // Real handsets' own pages, each framed from its own process.
 
 import { h, show, theirs } from "../shared/dom.js";
+import { pocket } from "./pocket.js";
 
 const SAME_MACHINE = /^http:\/\/127\.0\.0\.1:\d+$/;
 
@@ -40,14 +41,16 @@ export function phones(valley, mischief) {
     if (SAME_MACHINE.test(origin) && data.code) [code, scan.disabled] = [data.code, false];
   });
   const all = [shopper, stall, steward];
+  const pocketeer = valley.nodes.find((node) => node.pocket)?.members[0];
+  const own = pocketeer && pocket(pocketeer, (link) => steward.open(`/site/steward/${new URL(link).hash}`));
   const others = h("p.others");
   const opener = ({ link, members }) =>
     h("a", { href: link, target: "_blank" }, theirs(members.map(({ name }) => name).join(" and ") || "A blank one, to join with"));
   return {
-    element: h("div.phones", {}, all.map((one) => one.element), others),
+    element: h("div.phones", {}, own, all.map((one) => one.element), others),
     draw(now) {
       all.forEach((one) => one.draw(now));
-      const rest = now.nodes.filter((node, index) => !node.relay && all.every((one) => one.index !== index));
+      const rest = now.nodes.filter((node, index) => !node.relay && !node.pocket && all.every((one) => one.index !== index));
       show(others, rest, () => ["Open another handset:", rest.map(opener)]);
     },
   };

@@ -123,7 +123,9 @@ export function post(path, body = {}) {
   return postOnce(path, body instanceof Blob ? body : JSON.stringify(body)).finally(() => posts.delete(request));
 }
 
-export const download = async (name, path, query) => save(name, await (await call("GET", withQuery(path, query))).blob());
+export const getFile = async (path, query) => (await call("GET", withQuery(path, query))).blob();
+
+export const download = async (name, path, query) => save(name, await getFile(path, query));
 
 export function save(name, blob) {
   const href = URL.createObjectURL(blob);

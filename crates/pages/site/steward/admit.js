@@ -109,7 +109,8 @@ export function welcome(shown) {
   async function fetchCodes() {
     found = await onceReleased(() => welcomeFor(shown), note);
     if (!found) throw new Error("nobody has been admitted with that code: scan it again");
-    step.replaceChildren(...(found.codes.length ? [codesInTurn(found.codes)] : asFile()));
+    const forPocket = h("p.note", {}, "A pocket handset has no camera. On that they type their member’s number: ", h("strong", {}, String(found.member)));
+    step.replaceChildren(...(found.codes.length ? [codesInTurn(found.codes)] : asFile()), forPocket);
     refresh();
   }
   fetchCodes().catch((error) => (note.textContent = `${sentence(error)} Reload this page to try again.`));

@@ -25,6 +25,8 @@ pub(super) struct Shown {
 #[derive(Serialize)]
 pub(super) struct Welcome {
     name: String,
+    /// Their number in the charter. A pocket handset cannot scan a code, and is told this instead.
+    member: u32,
     /// The amendment that admitted them, or 0 for a founding member.
     number: u32,
     /// In order. There are none if the handset is so far behind that it needs the charter as a file.
@@ -51,7 +53,12 @@ pub(super) async fn welcome(steward: Steward, form: Form<Shown>) -> Reply<Option
     let paths = welcome::welcome_paths(&charter.amendments()[first as usize..number as usize]);
     let paths = if paths.len() <= welcome::PARTS_MAX { paths } else { Vec::new() };
     let codes = paths.iter().map(|path| code(path)).collect::<Option<_>>();
-    Ok(Json(Some(Welcome { name: member.name.to_owned(), number, codes: codes.unwrap_or_default() })))
+    Ok(Json(Some(Welcome {
+        name: member.name.to_owned(),
+        member: id.0,
+        number,
+        codes: codes.unwrap_or_default(),
+    })))
 }
 
 pub(super) async fn expected(steward: Steward) -> Reply<Vec<Expected>> {

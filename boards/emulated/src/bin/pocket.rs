@@ -1,0 +1,140 @@
+//! The pocket handset on QEMU. The machine that runs it lends it all but its processor and memory, through semihosting:
+//! the files `flash` and `/dev/urandom`, and by the `link` on its standard input and output a clock, a radio, keys and a screen.
+#![no_std]
+#![no_main]
+
+extern crate alloc;
+
+use alloc::boxed::Box;
+use alloc::rc::Rc;
+use core::cell::RefCell;
+
+use harrow_base::Time;
+use harrow_base::radio::Command;
+use harrow_emulated::{Meter, open};
+use harrow_pocket::link::{self, Call, Reply};
+use harrow_pocket::{Board, Canvas, Flash, FlashError, Input, Key, Pocket, SECTOR_BYTES, Tune, View};
+use semihosting::fs::{File, OpenOptions};
+use semihosting::io::{Read, Seek, SeekFrom, Write};
+
+struct Link {
+    from_host: File,
+    to_host: File,
+    random: File,
+    /// How far the board's clock has been set ahead of the host's.
+    ahead_us: i64,
+}
+
+#[derive(Clone)]
+struct Host(Rc<RefCell<Link>>);
+
+impl Host {
+    fn tell(&self, call: &Call) {
+        self.0.borrow_mut().to_host.write_all(&link::emit(call)).expect("the host is listening");
+    }
+
+    fn ask(&self, call: &Call) -> Reply {
+        self.tell(call);
+        let reply = link::read(|buffer| self.0.borrow_mut().from_host.read_exact(buffer).is_ok());
+        reply.unwrap_or_else(|| semihosting::process::exit(0))
+    }
+
+    fn wait(&self, until: Time) -> Option<Input> {
+        let until = Time::from_micros(until.as_micros().saturating_sub_signed(self.0.borrow().ahead_us));
+        self.ask(&Call::Wait(until)).input
+    }
+}
+
+impl Board for Host {
+    fn now(&mut self) -> Time {
+        Time::from_micros(
+            self.ask(&Call::Now).now.as_micros().saturating_add_signed(self.0.borrow().ahead_us),
+        )
+    }
+
+    fn set_clock(&mut self, to: Time) {
+        let step_us = to.as_micros().cast_signed() - self.now().as_micros().cast_signed();
+        self.0.borrow_mut().ahead_us += step_us;
+    }
+
+    fn entropy(&mut self) -> [u8; 32] {
+        let mut bytes = [0; 32];
+        self.0.borrow_mut().random.read_exact(&mut bytes).expect("the host has a random source");
+        bytes
+    }
+
+    fn command_radio(&mut self, command: Command) {
+        self.tell(&match command {
+            Command::Send(frame) => Call::Send(frame.tuning, frame.bytes),
+            Command::Listen(tuning) => Call::Listen(tuning),
+            Command::Sense(tuning) => Call::Sense(tuning),
+        });
+    }
+
+    fn show(&mut self, view: Option<&View>) {
+        self.tell(&Call::Show(view.cloned()));
+        // As they are, since encoding them would be most of what the emulator counts.
+        let canvas = view.map(Canvas::of);
+        canvas
+            .iter()
+            .for_each(|it| self.0.borrow_mut().to_host.write_all(&it.0).expect("the host is listening"));
+    }
+
+    fn buzz(&mut self, tune: Tune) {
+        self.tell(&Call::Buzz(tune));
+    }
+
+    fn battery_percent(&mut self) -> Option<u8> {
+        None
+    }
+}
+
+struct FlashFile(File);
+
+impl FlashFile {
+    fn at(&mut self, offset: usize) -> Result<&mut File, FlashError> {
+        self.0.seek(SeekFrom::Start(offset as u64)).map(|_| &mut self.0).map_err(|_| FlashError)
+    }
+}
+
+impl Flash for FlashFile {
+    fn sectors(&self) -> usize {
+        self.0.metadata().map_or(0, |it| it.len() as usize / SECTOR_BYTES)
+    }
+
+    fn read(&mut self, offset: usize, bytes: &mut [u8]) -> Result<(), FlashError> {
+        self.at(offset)?.read_exact(bytes).map_err(|_| FlashError)
+    }
+
+    fn program(&mut self, offset: usize, bytes: &[u8]) -> Result<(), FlashError> {
+        self.at(offset)?.write_all(bytes).map_err(|_| FlashError)
+    }
+
+    fn erase(&mut self, sector: usize) -> Result<(), FlashError> {
+        self.program(sector * SECTOR_BYTES, &[0xff; SECTOR_BYTES])
+    }
+}
+
+#[cortex_m_rt::entry]
+fn main() -> ! {
+    let mut meter = Meter::start();
+    let [from_host, random] =
+        ["/dev/stdin", "/dev/urandom"].map(|it| open(it, OpenOptions::new().read(true)));
+    let to_host = open("/dev/stdout", OpenOptions::new().write(true).create(true).truncate(true));
+    let mut host = Host(Rc::new(Link { from_host, to_host, random, ahead_us: 0 }.into()));
+    let flash = FlashFile(open("flash", OpenOptions::new().read(true).write(true)));
+
+    let start = || Pocket::start(Box::new(host.clone()), Box::new(flash), harrow_emulated::exchange()?);
+    let (mut pocket, _) = meter.count(start);
+    if let Err(why) = &pocket {
+        host.show(Some(&View::halt(why)));
+    }
+    loop {
+        let input = host.wait(pocket.as_ref().map_or(Time::NEVER, Pocket::poll_timeout));
+        let is_woken = input == Some(Input::Key(Key::Wake));
+        meter.count(|| pocket.as_mut().map(|pocket| pocket.handle(input)).is_ok());
+        if is_woken {
+            host.tell(&Call::Usage(meter.usage()));
+        }
+    }
+}
