@@ -18,6 +18,8 @@ use crate::script::first_clock;
 const CHARTER: &str = "charter.bin";
 /// Says which rehearsal the folders beside it belong to.
 const LABEL: &str = "rehearsal.txt";
+/// In a node's folder, it stands for the memory beside its clock.
+const MARK_MEMORY: &str = "clock-memory";
 const NODES: &str = "nodes";
 const BACKUPS: &str = "backups";
 const LOGS: &str = "logs";
@@ -82,11 +84,19 @@ impl Stage {
         self.root.join(DIARIES).join(name)
     }
 
-    /// Takes effect when the node next starts.
+    /// Takes effect when the node next starts. A clock that has been changed has lost its memory too.
     pub fn set_clock(&self, node: NodeId, clock: NodeClock) -> Result<()> {
         let (folder, clock) = (self.folder(node), self.layout.node_clock(clock));
         let settings = folder.settings()?;
-        if settings.clock == clock { Ok(()) } else { folder.set_settings(&Settings { clock, ..settings }) }
+        if settings.clock == clock {
+            return Ok(());
+        }
+        self.blank_mark(node)?;
+        folder.set_settings(&Settings { clock, ..settings })
+    }
+
+    fn blank_mark(&self, node: NodeId) -> Result<()> {
+        write_durably(&self.folder(node).path().join(MARK_MEMORY), b"")
     }
 
     /// Leaves a node as real set-up does, ready for its first start.
@@ -101,6 +111,7 @@ impl Stage {
         let mut settings = Settings {
             charter: Path::new("../..").join(CHARTER),
             api_port: 0,
+            mark_memory: Some(MARK_MEMORY.into()),
             clock: layout.node_clock(first_clock(scenario, node)),
             plan: layout::plan(scenario),
             relay: None,
@@ -134,6 +145,7 @@ impl Stage {
             }
         };
         self.folder(node).create(&settings, &keys, start)?;
+        self.blank_mark(node)?;
         match scenario.charter.steward() {
             Some(steward) if scenario.node(node).part == Part::Handset(steward.handset) => {
                 self.folder(node).set_steward_key(&scenario.steward_seed())

@@ -19,6 +19,10 @@ pub struct Settings {
     /// The API's port on 127.0.0.1. With 0, any free one.
     #[serde(default)]
     pub api_port: u16,
+    /// The kernel's file for a battery clock's RAM or an FRAM, from the node's folder unless it is absolute. The node
+    /// writes its first 20 bytes. Without it, a power cut costs the node a catch-up: `journal/marks.md`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mark_memory: Option<PathBuf>,
     pub clock: Clock,
     pub plan: Plan,
     #[serde(skip_serializing_if = "Option::is_none")]

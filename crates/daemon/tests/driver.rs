@@ -13,9 +13,12 @@ use harrow_base::{RequestId, Start, Time};
 use harrow_daemon::driver::{Driver, Handle, Turn};
 use harrow_daemon::settings::Settings;
 use harrow_daemon::timekeeper::{Reading, Timekeeper};
-use harrow_daemon::{Clock, Folder, Keys, Snapshot, Store};
+use harrow_daemon::{Clock, Folder, Keys, MarkMemory, Snapshot, Store};
 use harrow_node::{Node, Notice, Output};
 use harrow_radio::{Event, Plan, Radio};
+
+#[path = "driver/marks.rs"]
+mod marks;
 
 const CLOCK: Clock = Clock { start_unix_s: 0, start_reading_s: 0.0, speed: 1.0, slowdown: None };
 const PROMISES: Table<u32, ()> = Table::new(0x50);
@@ -106,6 +109,14 @@ impl Running {
     }
 
     fn start_with(folder: &Folder, read_clocks: impl Fn() -> Reading + Send + 'static) -> Self {
+        Self::start_marked(folder, read_clocks, MarkMemory::default())
+    }
+
+    fn start_marked(
+        folder: &Folder,
+        read_clocks: impl Fn() -> Reading + Send + 'static,
+        memory: MarkMemory,
+    ) -> Self {
         let (folder, (spy, sent), (give, take)) = (folder.clone(), channel(), channel());
         let thread = thread::spawn(move || {
             let (database, stumble) = (folder.database(), folder.path().join(STUMBLE));
@@ -128,7 +139,7 @@ impl Running {
                 })
                 .unwrap();
             give.send(handle).unwrap();
-            driver.run().unwrap();
+            driver.with_mark_in(memory).run().unwrap();
         });
         Self { handle: take.recv().unwrap(), sent, thread }
     }
@@ -148,7 +159,8 @@ impl Running {
 
 fn new_folder(path: &Path) -> Folder {
     let (charter, plan) = ("charter.bin".into(), Plan::eu868());
-    let settings = Settings { charter, api_port: 0, clock: CLOCK, plan, relay: None, handset: None };
+    let settings =
+        Settings { charter, api_port: 0, mark_memory: None, clock: CLOCK, plan, relay: None, handset: None };
     let folder = Folder::at(path);
     folder.create(&settings, &Keys::default(), Start::Founding).unwrap();
     folder

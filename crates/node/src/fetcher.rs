@@ -22,7 +22,7 @@ impl Fetcher {
         let boot = boot.amended().ok()?;
         let charter = boot.atlas.charter();
         let (role, members) = owner.into_role(charter);
-        let mut chassis = Chassis::new(&boot, role);
+        let mut chassis = Chassis::new(&boot, role).ok()?;
         let is_in_use = |(member, secret): &&(_, Secret)| *charter.member(*member).key == secret.enrol().key;
         members.iter().find(is_in_use).into_iter().for_each(|(_, it)| chassis.mesh.prove_with(it.clone()));
         let reader =

@@ -18,7 +18,7 @@ pub use harrow_payments::wallet::restoring::Placed;
 use harrow_post::rows as post;
 
 use self::wallets::Owners;
-use crate::{latest_charter, mark_as_restored};
+use crate::{continuity, latest_charter, mark_as_restored};
 
 /// The table of `steward/src/gossip.rs`.
 pub const AMENDMENTS: u8 = 0x70;
@@ -39,6 +39,8 @@ enum Unit {
     Texts,
     /// The steward's notices and the log of amendments.
     Signed,
+    /// What only this very disk's next run may use.
+    Run,
 }
 
 impl Unit {
@@ -46,6 +48,7 @@ impl Unit {
         match table {
             0x30..=0x3f => Self::Texts,
             AMENDMENTS | 0x71 => Self::Signed,
+            _ if continuity::TABLES.contains(&table) => Self::Run,
             0x72 | 0x7c => Self::Issued,
             0x85 | 0x86 | 0x8d => Self::Audits,
             _ if Shelf::TABLES.contains(&table) => Self::Shelves,
@@ -67,6 +70,7 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
         disk.retain(|key, _| !Unit::Money.holds(key));
         disk.extend(kept.unwrap_or_default());
     }
+    disk.retain(|key, _| !Unit::Run.holds(key));
     for unit in [Unit::Desk, Unit::Issued].into_iter().filter(|&unit| is_broken(unit)) {
         disk.retain(|key, _| !unit.holds(key));
     }
@@ -137,7 +141,7 @@ pub fn keep_vouched(
         Some(Unit::Texts) => {
             sieves.iter_mut().try_fold(false, |is_kept, it| Ok(it.picks(key, value)? | is_kept))
         }
-        None => Ok(false),
+        Some(Unit::Run) | None => Ok(false),
     })?;
     harrow_steward::keep_genuine_notices(charter, backup, verifier)?;
     Ok(&writers | &others)

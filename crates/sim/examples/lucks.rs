@@ -12,7 +12,6 @@ use clap::Parser;
 use fork::Fork;
 use harrow_base::Time;
 use harrow_scenario::{Figures, Scenario};
-use harrow_sim::mischief::Mischief;
 use harrow_sim::{Backlog, Options, Simulation, Stopwatch, Watcher};
 
 #[global_allocator]
@@ -43,7 +42,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     fs::create_dir_all(&options.out)?;
     let watchers = (options.backlog(), Stopwatch::new(&scenario));
-    let mut simulation = Simulation::new(&scenario, Mischief::default(), watchers);
+    let mut simulation = Simulation::new(&scenario, options.mischief(&scenario), watchers);
     while simulation.now().as_secs() < fork_at && simulation.advance() {}
 
     let mut failures = 0;

@@ -7,6 +7,7 @@ use harrow_base::Time;
 use harrow_scenario::Scenario;
 
 use crate::Backlog;
+use crate::mischief::Mischief;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -22,6 +23,9 @@ pub struct Options {
     /// End, and fail, as soon as so many payments have each waited for over 15 minutes
     #[arg(long, value_name = "PAYMENTS")]
     give_up: Option<NonZero<usize>>,
+    /// Give no node the memory beside its clock, so that none can prove its disk current after a restart
+    #[arg(long)]
+    no_marks: bool,
 }
 
 impl Options {
@@ -29,6 +33,10 @@ impl Options {
         if let Some(stop) = self.stop {
             scenario.stop_at(Time::from_secs(stop));
         }
+    }
+
+    pub fn mischief(&self, scenario: &Scenario) -> Mischief {
+        if self.no_marks { Mischief::default() } else { Mischief::none_with_marks(scenario) }
     }
 
     pub fn backlog(&self) -> Backlog {

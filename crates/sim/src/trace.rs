@@ -55,6 +55,7 @@ impl<'a> Trace<'a> {
             },
             Happening::Played(action) => format!("event {action:?}"),
             Happening::Pranked(prank) => format!("prank {prank:?}"),
+            Happening::Started(start) => format!("starts: {start:?}"),
             Happening::Tripped => "trips".into(),
             Happening::Commanded(Command::Send(frame)) => {
                 let purposes = Vec::from_iter(frame.purposes.iter().map(|it| (it.purpose, it.bytes)));

@@ -1,8 +1,8 @@
 //! A look inside a run, for tests and debugging. Nothing that a watcher sees gets back to a node.
 
-use harrow_base::Time;
 use harrow_base::disk::{Disk, Writes};
 use harrow_base::radio::{Command, Frame};
+use harrow_base::{Start, Time};
 use harrow_charter::Charter;
 use harrow_node::{Handset, Notice, Relay};
 use harrow_scenario::{Action, NodeId};
@@ -13,6 +13,7 @@ use crate::mischief::Prank;
 pub enum Happening<'a> {
     Played(&'a Action),
     Pranked(Prank),
+    Started(Start),
     Tripped,
     Commanded(&'a Command),
     Heard {

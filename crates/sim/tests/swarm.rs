@@ -22,6 +22,17 @@ fn the_promises_hold_through_every_storm() {
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
 
+#[test]
+fn and_where_nodes_keep_marks() {
+    let play = |seed| (seed, Trial::draw(seed).with_marks().with_tills().play(()).failures);
+    let failures: Vec<_> = (1..=100u64).into_par_iter().map(play).filter(|(_, it)| !it.is_empty()).collect();
+    assert!(
+        failures.is_empty(),
+        "{failures:#?}\n  replay: {} --tills --marks",
+        replay_command(failures[0].0)
+    );
+}
+
 /// A second device claims before it signs. So among honest witnesses it finds a half-done order, and takes it to a later
 /// round. Liars can hide that order from it.
 #[test]

@@ -97,6 +97,7 @@ impl Stall {
         let settings = Settings {
             charter: root.join("charter.bin"),
             api_port: 0,
+            mark_memory: None,
             clock: Clock { start_unix_s, start_reading_s: 0.0, speed: 1.0, slowdown: None },
             plan: Plan { region: Region::Simulated, ..Plan::eu868() },
             relay: None,

@@ -5,7 +5,6 @@ use std::time::Instant;
 use std::{panic, thread};
 
 use harrow_scenario::{Record, Scenario};
-use harrow_sim::mischief::Mischief;
 use harrow_sim::{Options, Simulation, Stopwatch, Trace, Watcher};
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -86,7 +85,7 @@ fn play(args: &Args) -> anyhow::Result<()> {
     bar.set_length(scenario.end.as_secs());
     let (mut stopwatch, mut backlog) = (Stopwatch::new(&scenario), args.options.backlog());
     let watchers = (args.trace.of(&scenario)?, (&mut stopwatch, &mut backlog));
-    let mut simulation = Simulation::new(&scenario, Mischief::default(), watchers);
+    let mut simulation = Simulation::new(&scenario, args.options.mischief(&scenario), watchers);
     while simulation.advance() {
         let seconds = simulation.now().as_secs();
         bar.set_position(seconds);

@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     jobs: Option<usize>,
 
-    // Each switch from here to `tills` adds a kind of fault or trade. They are off because most exclude each
+    // Each switch from here to `marks` adds a kind of fault or trade. They are off because most exclude each
     // other, and because each changes what a seed draws. Play every one before a release, and after a change
     // to the ledger, the mesh or a retry. What each has found is beside it.
 
@@ -74,6 +74,9 @@ pub struct Args {
     /// Have each payment pay a sale at its payee's till, and have some refunded
     #[arg(long, conflicts_with_all = ["steward", "growth"])]
     tills: bool,
+    /// Give all the nodes, or about half of them, the memory that proves a disk current
+    #[arg(long)]
+    marks: bool,
     /// With one seed: write its scenario and its record to this folder
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
@@ -102,6 +105,7 @@ impl Args {
         } else {
             Trial::draw_for(seed, self.business().0, self.days)
         };
+        let trial = if self.marks { trial.with_marks() } else { trial };
         if self.tills { trial.with_tills() } else { trial }
     }
 
@@ -182,7 +186,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             };
             let days = args.days.map(|days| format!(" --days {days}")).unwrap_or_default();
             let tills = if args.tills { " --tills" } else { "" };
-            bail!("replay the first failure with `{}{flag}{days}{tills}`", replay_command(seed))
+            let marks = if args.marks { " --marks" } else { "" };
+            bail!("replay the first failure with `{}{flag}{days}{tills}{marks}`", replay_command(seed))
         }
         None => Ok(()),
     }

@@ -41,7 +41,7 @@ pub struct Fence {
 impl Fence {
     pub fn load(now: Time, ward: WardId, seat: Seat, disk: &Disk, start: Start) -> Result<Self, Damaged> {
         let losses = LOSSES.load::<BTreeMap<_, _>>(disk)?.remove(&ward).unwrap_or_default();
-        let starts = core::array::from_fn(|it| (it == seat && start == Start::Restart).then_some(now));
+        let starts = core::array::from_fn(|it| (it == seat && start != Start::Founding).then_some(now));
         Ok(Self { ward, seat, losses, starts })
     }
 

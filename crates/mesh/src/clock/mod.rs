@@ -78,7 +78,7 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(relay: Option<RelayId>, start: Start, now: Time) -> Self {
-        let is_lost = start == Start::Restart && now < LOST_BEFORE;
+        let is_lost = start != Start::Founding && now < LOST_BEFORE;
         let mut asking = Asking::default();
         asking.round_at = if is_lost || relay.is_none() { now } else { now + FIRST_QUESTION };
         Self {
@@ -89,7 +89,7 @@ impl Clock {
             lead_ms: 0,
             is_known: relay.is_some() && !is_lost,
             asking,
-            is_in_doubt: is_lost || relay.is_some() && start == Start::Restart,
+            is_in_doubt: is_lost || relay.is_some() && start != Start::Founding,
             has_unread: false,
             is_weighing: false,
             told_ms: 0,

@@ -41,7 +41,7 @@ impl Beacons {
             let due = Some(now + core.jitter(SILENCE_MAX));
             *beacons.at(atlas.place(link.to).sf) = Beacon { is_kept: true, due, ..Default::default() };
         }
-        if start == Start::Restart {
+        if start != Start::Founding {
             // Its neighbours take it to be down until they hear it.
             beacons.at(SpreadingFactor::Sf7).due = Some(now);
         }

@@ -1,6 +1,6 @@
 //! The duty rule against a plain count of what was sent.
 
-use harrow_base::duty::Duty;
+use harrow_base::duty::{Duty, Reservation};
 use harrow_base::radio::Answer;
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::RelayId;
@@ -22,6 +22,8 @@ enum Step {
     Rest(u64),
     /// The clock comes back this far from right.
     Restart(u64),
+    /// It is off for so many seconds, and then its disk is proven current. It may learn how long that was.
+    Resume(u64, bool),
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -33,10 +35,16 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
+fn step_or_resume() -> impl Strategy<Value = Step> {
+    let outage = prop_oneof![0..10u64, 0..4000u64];
+    prop_oneof![2 => step(), 1 => (outage, any::<bool>()).prop_map(|(seconds, is_dated)| Step::Resume(seconds, is_dated))]
+}
+
 /// When each frame began, by the true clock, and its length.
 fn play(steps: &[Step]) -> Vec<(Time, Duration)> {
     let (mut now, mut skew, mut sent) = (Time::from_secs(10), Duration::ZERO, Vec::new());
     let mut duty = Duty::new(&BAND, Start::Founding, now);
+    let mut saved = Reservation::UNUSED;
     for step in steps {
         match *step {
             Step::Send(airtime, seconds) => {
@@ -60,8 +68,16 @@ fn play(steps: &[Step]) -> Vec<(Time, Duration)> {
             Step::Restart(skew_ms) => {
                 skew = Duration::from_millis(skew_ms);
                 duty = Duty::new(&BAND, Start::Restart, now + skew);
+                duty.reserve(now + skew, Duration::ZERO);
+            }
+            Step::Resume(seconds, is_dated) => {
+                now += Duration::from_secs(seconds);
+                duty = Duty::new(&BAND, Start::Resume, now + skew);
+                duty.resume(now + skew, saved);
+                duty.note_outage(if is_dated { (now + skew).since(saved.at) } else { Duration::ZERO });
             }
         }
+        saved = duty.take_reservation().unwrap_or(saved);
     }
     sent
 }
@@ -83,6 +99,32 @@ proptest! {
     fn no_hour_holds_more_than_the_budget_however_often_the_node_forgets(steps in prop::collection::vec(step(), 1..12)) {
         prop_assert!(fullest_hour(&play(&steps)) <= BUDGET);
     }
+
+    #[test]
+    fn nor_however_often_it_resumes_from_its_log(steps in prop::collection::vec(step_or_resume(), 1..16)) {
+        prop_assert!(fullest_hour(&play(&steps)) <= BUDGET);
+    }
+}
+
+/// Each run spends all that it is given, and a crash loses the frames since the last reservation.
+#[test]
+fn nor_if_it_crashes_every_few_frames() {
+    let run = [Step::Send(Duration::from_millis(300), 14), Step::Resume(1, true)];
+    assert!(fullest_hour(&play(&Vec::from_iter(run.into_iter().cycle().take(1200)))) <= BUDGET);
+}
+
+#[test]
+fn a_resumed_radio_has_what_it_had_and_after_an_hour_off_its_whole_burst() {
+    let in_a_minute = |before: &[Step]| {
+        let steps = [before, &[Step::Send(Duration::from_millis(900), 60)]].concat();
+        play(&steps).len() - play(before).len()
+    };
+    let (rush, frame) =
+        (Step::Send(Duration::from_millis(900), 60), Step::Send(Duration::from_millis(50), 1));
+    assert_eq!(in_a_minute(&[frame.clone(), Step::Restart(0)]), 0);
+    assert_eq!(in_a_minute(&[frame, Step::Resume(5, false)]), 15);
+    assert_eq!(in_a_minute(&[rush.clone(), Step::Resume(3700, false)]), 0);
+    assert_eq!(in_a_minute(&[rush, Step::Resume(3700, true)]), 15);
 }
 
 #[test]

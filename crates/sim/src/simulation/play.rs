@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use harrow_air::RadioId;
-use harrow_base::Start;
+use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Amount, Charter, RelayId};
 use harrow_node::Atlas;
@@ -12,6 +12,7 @@ use harrow_scenario::{Action, NodeId, Part, Seen};
 use rand::Rng;
 
 use super::Simulation;
+use crate::marks::MarkMemory;
 use crate::mischief::Prank;
 use crate::station::Machine;
 use crate::{Happening, Watcher};
@@ -36,7 +37,9 @@ impl<W: Watcher> Simulation<'_, W> {
             Action::Off(id) => self.switch_off(id),
             Action::On(id) | Action::Recover(id) | Action::Clone(id) => self.switch_on(id, Start::Restart),
             Action::Clock(id, error_s) => {
-                self.stations[id.index()].crystal = self.scenario.clock(id, self.now, error_s)
+                let station = &mut self.stations[id.index()];
+                station.crystal = self.scenario.clock(id, self.now, error_s);
+                station.mark.iter_mut().filter(|_| self.now > Time::ZERO).for_each(MarkMemory::blank);
             }
             Action::Pause(id) => {
                 self.stations[id.index()].is_paused = self.stations[id.index()].machine.is_some();
@@ -50,6 +53,8 @@ impl<W: Watcher> Simulation<'_, W> {
                 self.switch_off(id);
                 let station = &mut self.stations[id.index()];
                 station.disk.clear();
+                let is_gone = matches!(action, Action::Destroy(_));
+                station.mark.iter_mut().filter(|_| is_gone).for_each(MarkMemory::blank);
                 let texts =
                     self.scenario.events[..self.events_played].iter().filter_map(|it| match &it.action {
                         Action::Request(node, request @ harrow_node::Request::Text(text, _))
@@ -159,6 +164,13 @@ impl<W: Watcher> Simulation<'_, W> {
         station.heirs_seed = self.mischief.heir.filter(|&(heir, _)| heir == id).map(|(_, seed)| seed);
         station.is_paused = false;
         if station.machine.is_none() {
+            let start = match &station.mark {
+                Some(mark) if start == Start::Restart => {
+                    mark.admit(&mut station.disk, self.scenario.is_relay(id))
+                }
+                _ => start,
+            };
+            self.watcher.watch(self.now, Some(id), Happening::Started(start));
             let (is_damaged, start) = (station.is_damaged(), (start, self.dice.random()));
             match station.boot(self.scenario, id, &atlas, start, self.now) {
                 Ok(()) if is_damaged => {

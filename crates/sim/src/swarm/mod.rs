@@ -250,6 +250,15 @@ impl Trial {
         self
     }
 
+    /// The same trial, where all the nodes keep a mark, or about half of them.
+    pub fn with_marks(mut self) -> Self {
+        let mut dice = Dice::seed_from_u64(self.scenario.seed);
+        dice.set_stream(4);
+        let share = if dice.random() { 1.0 } else { 0.5 };
+        self.mischief.marked = self.scenario.node_ids().filter(|_| dice.random_bool(share)).collect();
+        self
+    }
+
     pub fn play(&self, watcher: impl Watcher) -> Verdict {
         panic::catch_unwind(AssertUnwindSafe(|| self.play_out(watcher))).unwrap_or_else(|panic| {
             let message =

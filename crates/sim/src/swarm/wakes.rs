@@ -1,8 +1,8 @@
-//! Watches that a relay which comes back, with whatever disk, catches up before it votes.
+//! Watches that a relay which comes back, with a disk that it cannot prove current, catches up before it votes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use harrow_base::Time;
+use harrow_base::{Start, Time};
 use harrow_charter::{MemberId, QUORUM, SEATS};
 use harrow_ledger::audit::{certificates, chained_votes, closed_books, open_votes};
 use harrow_ledger::papers::Order;
@@ -27,6 +27,9 @@ struct Shelf {
     chained_in_backup: BTreeSet<Order>,
     /// What it must hold before it next votes.
     due: Numbers,
+    due_before: Numbers,
+    /// What it held when it last saved anything.
+    held_last: Numbers,
     /// It has lied or forgotten, so what it holds is not counted on.
     is_faulty: bool,
 }
@@ -67,9 +70,13 @@ impl Watcher for Wakes<'_> {
         let due = restarts.then(|| self.held_by_peers_of(relay));
         let shelf = self.shelves.entry(relay).or_default();
         if let Some(due) = due {
-            shelf.due = due;
+            shelf.due_before = std::mem::replace(&mut shelf.due, due);
         }
         match happening {
+            // That is only a pause, unless the disk has been put back.
+            Happening::Started(Start::Resume) if shelf.held.is_superset(&shelf.held_last) => {
+                shelf.due = shelf.due_before.clone()
+            }
             Happening::Played(Action::Backup(_)) => {
                 (shelf.backup, shelf.chained_in_backup) = (shelf.held.clone(), shelf.chained.clone())
             }
@@ -92,6 +99,7 @@ impl Watcher for Wakes<'_> {
                         shelf.held.extend((0..carried.next).map(|seq| (payer, seq)));
                     }
                 }
+                shelf.held_last.clone_from(&shelf.held);
                 let ahead: Vec<_> = chained_votes(&written).into_iter().flatten().collect();
                 let is_promoted = |&(round, order): &(_, Order)| round == 0 && shelf.chained.contains(&order);
                 let open = open_votes(&written)

@@ -156,7 +156,7 @@ impl Bench<'_> {
         let bar: ProgressBar =
             self.bars.add(progress_bar(draft.settings.end_s as u64).with_message(name.clone()));
         let scenario = Scenario::found(draft).with_context(|| name.clone())?;
-        let mut simulation = Simulation::new(&scenario, Mischief::default(), ());
+        let mut simulation = Simulation::new(&scenario, Mischief::none_with_marks(&scenario), ());
         while simulation.advance() {
             bar.set_position(simulation.now().as_secs());
         }

@@ -55,6 +55,7 @@ impl WitnessCore {
         if self.catch_up.memory > memory && !self.is_lying() {
             self.catch_up.memory = memory;
             save_memory(memory, self.ward, writes);
+            self.catch_up.save_wakefulness(self.ward, writes);
             // Its new questions tell the peers who have counted on it.
             self.catch_up.drop_comparisons();
         }

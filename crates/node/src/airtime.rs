@@ -1,0 +1,66 @@
+//! The airtime log: a radio's last reservation, kept on the disk, so that a resumed node may send at once.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::disk::{Damaged, Table, Writes};
+use harrow_base::duty::Reservation;
+use harrow_base::{Duration, Start, Time};
+use harrow_ledger::continuity::{RunTable, run_table};
+use harrow_mesh::Mesh;
+
+use crate::Boot;
+
+/// With its date by radio, if that was known.
+const RESERVATION: Table<(), (Reservation, Option<Time>)> = run_table(RunTable::Airtime);
+
+pub struct AirtimeLog {
+    /// Until the relays' date has been heard.
+    outage: Option<Outage>,
+}
+
+/// From the last run's last reservation to this start.
+struct Outage {
+    began_on: Time,
+    /// By the node's own clock, which may have been set meanwhile.
+    ended_at: Time,
+    length: Duration,
+}
+
+impl AirtimeLog {
+    pub fn load(boot: &Boot, mesh: &mut Mesh, writes: &mut Writes) -> Result<Self, Damaged> {
+        let last = RESERVATION.load::<BTreeMap<_, _>>(boot.disk)?.remove(&());
+        let last = last.filter(|_| boot.start == Start::Resume);
+        let outage = last.and_then(|(last, date)| {
+            mesh.duty().resume(boot.now, last);
+            Some(Outage { began_on: date?, ended_at: boot.now, length: boot.now.since(last.at) })
+        });
+        // The last reservation stands until this run needs one, or a run of crashes would use the airtime up.
+        match last {
+            Some(last) => RESERVATION.put(writes, &(), &last),
+            None => {
+                mesh.duty().reserve(boot.now, Duration::ZERO);
+                Self::save(mesh, writes);
+            }
+        }
+        Ok(Self { outage })
+    }
+
+    /// A radio earns airtime while it is off, but only for as long as both its own clock and the relays' date say.
+    pub fn heed_date(&mut self, now: Time, mesh: &mut Mesh) {
+        if let Some(outage) = self.outage.take_if(|_| date(mesh, now).is_some()) {
+            let by_date = mesh.date(outage.ended_at).since(outage.began_on);
+            mesh.duty().note_outage(outage.length.min(by_date));
+        }
+    }
+
+    pub fn save(mesh: &mut Mesh, writes: &mut Writes) {
+        if let Some(reservation) = mesh.duty().take_reservation() {
+            RESERVATION.put(writes, &(), &(reservation, date(mesh, reservation.at)));
+        }
+    }
+}
+
+/// Once another radio has borne it out.
+fn date(mesh: &Mesh, reading: Time) -> Option<Time> {
+    mesh.known_date(reading).filter(|_| mesh.has_time())
+}
