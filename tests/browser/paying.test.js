@@ -82,8 +82,8 @@ test("the limit warns and then refuses, and the statement is safe to open in a s
   await inspect(ada, "statement");
   const [, paid, refused] = text.split("\n");
   expect(paid).toContain(`,"'=1+1,""<img`);
-  expect(paid).toMatch(/,"completed","",170\.00,"","","[^"]+","payment","",""$/);
-  expect(refused).toMatch(/,"Bruno","'@SUM\(A1\)","refused","","",31\.00,"","[^"]+","payment","",""$/);
+  expect(paid).toMatch(/,"completed","",170\.00,"","","[^"]+","payment","","",-170\.00$/);
+  expect(refused).toMatch(/,"Bruno","'@SUM\(A1\)","refused","","",31\.00,"","[^"]+","payment","","",""$/);
   expect(await valley.cli("Ada", ["statement", "--csv"])).toBe(text);
 });
 

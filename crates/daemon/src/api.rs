@@ -26,6 +26,7 @@ mod refunds;
 pub mod relay;
 pub(crate) mod requests;
 mod sales;
+mod statement;
 pub mod steward;
 mod tenure;
 mod text_lists;

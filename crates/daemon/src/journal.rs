@@ -6,18 +6,11 @@ use std::fmt::Write;
 use harrow_base::Time;
 use harrow_charter::{Charter, MemberId};
 use harrow_steward::desk::{Audit, Books, Transaction};
-use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 
+use crate::dates::{Almanac, Dates};
 use crate::{Clock, money};
-
-/// The first and the last day to list. With neither, a journal has the whole of the books.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Dates {
-    pub from: Option<Date>,
-    pub to: Option<Date>,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DatesError {
@@ -33,21 +26,20 @@ pub enum DatesError {
 /// that `hledger check` adds it all up afresh.
 pub fn journal(
     (audit, books): (&Audit, &Books),
-    Dates { from, to }: Dates,
+    dates @ Dates { from, to }: Dates,
     charter: &Charter,
     (clock, zone): (&Clock, &TimeZone),
 ) -> Result<String, DatesError> {
-    let day = |at: Time| {
-        Timestamp::try_from(clock.date(at.as_secs_f64())).map_or(Date::MAX, |it| zone.to_datetime(it).date())
-    };
+    let almanac = Almanac { clock: *clock, zone: zone.clone() };
+    let day = |at: Time| almanac.day(at.as_secs_f64());
     match to {
         Some(to) if from > Some(to) => return Err(DatesError::Reversed),
         Some(to) if to >= day(books.closed_until) => return Err(DatesError::NotClosed(to)),
         _ => {}
     }
     let dated = books.transactions.iter().map(|(at, transaction)| (day(*at), transaction));
-    let listed = Vec::from_iter(dated.filter(|&(day, _)| from <= Some(day) && to.is_none_or(|to| day <= to)));
-    let is_whole = from.is_none() && to.is_none();
+    let listed = Vec::from_iter(dated.filter(|&(day, _)| dates.contains(day)));
+    let is_whole = dates.is_whole();
 
     let currency = &charter.stewardship.currency;
     let unit = if currency.contains(' ') { format!("\"{currency}\"") } else { currency.clone() };

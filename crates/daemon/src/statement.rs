@@ -1,13 +1,21 @@
 //! A member's payments in and out, for the page and for a spreadsheet.
 
+pub mod balances;
+
+use std::collections::BTreeSet;
+
+use harrow_charter::Charter;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
+use self::balances::Summary;
 use crate::api::forms::State;
+use crate::dates::{Almanac, Dates};
+use crate::names::{letters, search};
 use crate::{Clock, money};
 
-const COLUMNS: [&str; 12] = [
+const COLUMNS: [&str; 13] = [
     "time",
     "member",
     "note",
@@ -20,6 +28,7 @@ const COLUMNS: [&str; 12] = [
     "kind",
     "sale",
     "server",
+    "balance",
 ];
 /// Without it, a spreadsheet takes UTF-8 for an older encoding.
 const BYTE_ORDER_MARK: &str = "\u{feff}";
@@ -34,6 +43,9 @@ pub struct Statement {
     pub opening: i128,
     /// In a whole statement, the part of the balance that only a lost handset, or a second one, had lines for.
     pub unlisted: i128,
+    /// If a month or some days were asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary: Option<Summary>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +56,12 @@ pub struct Line {
     /// Of a taking that came an hour or more after the time on its certificate: that time.
     #[serde(default)]
     pub stamped_s: Option<f64>,
+    /// When it was made, like `2027-03-21 14:05:00`.
+    #[serde(default)]
+    pub local_time: Option<String>,
+    /// After this line, if its money has moved and the handset has every later line.
+    #[serde(default)]
+    pub balance: Option<i128>,
     pub with: String,
     /// Below zero for a payment out.
     pub amount: i128,
@@ -78,6 +96,32 @@ pub enum Kind {
     Payment,
 }
 
+impl Line {
+    /// The time that it bears.
+    pub fn dated_s(&self) -> f64 {
+        self.made_s.unwrap_or(self.at_s)
+    }
+
+    /// Whether a line has that date or month, that very sum, or those letters in its name or note.
+    pub fn finder(typed: &str, charter: &Charter, almanac: &Almanac) -> impl Fn(&Self) -> bool + use<> {
+        let (typed, day) = (typed.trim(), Some(typed.to_owned()));
+        let dates = Dates::read([&None, &day, &day]).or_else(|_| Dates::read([&day, &None, &None]));
+        let span_s = dates.ok().map(|it| almanac.span_s(it));
+        let sum = money::parse(&typed.trim_start_matches(['-', '−', '+']).replace(',', ".")).ok();
+        let (sought, named) = (letters(typed), search(charter.names(), typed));
+        let named =
+            BTreeSet::from_iter(named.into_iter().map(|(_, it, _)| charter.member(it).name.to_owned()));
+        move |line| match &span_s {
+            Some(span_s) => span_s.contains(&line.dated_s()),
+            None => {
+                sum.is_some_and(|sum| line.amount.abs() == i128::from(sum))
+                    || named.contains(&line.with)
+                    || letters(&line.note).contains(&sought)
+            }
+        }
+    }
+}
+
 impl Statement {
     /// The parts of the balance that have no line, each with its name.
     pub fn undated(&self) -> impl DoubleEndedIterator<Item = (&'static str, i128)> {
@@ -100,18 +144,17 @@ impl Statement {
             };
             [0, 1, 2, 3].map(|place| if place == column { money::show(amount.abs()) } else { String::new() })
         };
-        let undated = self.undated().map(|(note, sum)| {
-            (
-                ["", "", note, "completed"].map(String::from),
-                sums(sum, true, State::Completed, Kind::Payment),
-                None,
-                None,
-                None,
-                None,
-            )
+        let remark = |note: &str, state: &str, sums, balance: Option<i128>| {
+            (["", "", note, state].map(String::from), sums, None, None, None, None, balance.map(money::show))
+        };
+        let undated = (self.undated()).map(|(note, sum)| {
+            remark(note, "completed", sums(sum, true, State::Completed, Kind::Payment), None)
         });
+        let summary = self.summary.as_ref();
+        let opening = summary.map(|it| remark("opening balance", "", Default::default(), it.opening));
+        let closing = summary.map(|it| remark("closing balance", "", Default::default(), it.closing));
         let lines = self.lines.iter().rev().map(|line| {
-            let at_s = line.made_s.unwrap_or(line.at_s);
+            let at_s = line.dated_s();
             let date = clock.date(at_s);
             let time = humantime::format_rfc3339_seconds(date).to_string();
             let local = local_time(clock, zone, at_s);
@@ -124,9 +167,10 @@ impl Statement {
                 Some(line.kind),
                 line.sale,
                 line.server.as_deref().map(inert),
+                line.balance.map(money::show),
             )
         });
-        sheet(&COLUMNS, undated.chain(lines))
+        sheet(&COLUMNS, undated.chain(opening).chain(lines).chain(closing))
     }
 }
 

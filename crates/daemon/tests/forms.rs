@@ -84,6 +84,8 @@ fn a_payment_whose_payee_left_without_a_receipt_counts_as_paid_and_is_not_called
 fn line(at_s: f64, amount: i128) -> Line {
     let (with, note) = ("Ben".into(), String::new());
     Line {
+        balance: None,
+        local_time: None,
         at_s,
         made_s: None,
         stamped_s: None,
@@ -112,7 +114,7 @@ fn a_statement_keeps_the_order_of_payments_in_and_of_payments_out_after_the_cloc
 
 fn export(line: Line) -> String {
     let clock = Clock { start_unix_s: 0, start_reading_s: 0.0, speed: 1.0, slowdown: None };
-    Statement { lines: vec![line], count: 1, opening: 0, unlisted: 0 }.to_csv(
+    Statement { lines: vec![line], count: 1, opening: 0, unlisted: 0, summary: None }.to_csv(
         &clock,
         &TimeZone::get("Asia/Tokyo").unwrap(),
         false,
@@ -123,7 +125,7 @@ fn export(line: Line) -> String {
 fn an_export_has_a_byte_order_mark_local_times_and_the_sales_number() {
     let table = export(Line { note: "comté".into(), sale: Some(4711), ..line(60.0, 450) });
     assert!(table.starts_with("\u{feff}\"time\","));
-    let row = r#""1970-01-01T00:01:00Z","Ben","comté","completed",4.50,"","","","1970-01-01 09:01:00","taking",4711,"""#;
+    let row = r#""1970-01-01T00:01:00Z","Ben","comté","completed",4.50,"","","","1970-01-01 09:01:00","taking",4711,"","""#;
     assert_eq!(table.lines().nth(1), Some(row));
 }
 

@@ -212,7 +212,7 @@ pub fn secret(variable: &str, prompt: &str) -> Result<String> {
 }
 
 /// Leaves out the values that are not given.
-pub fn with_query<const N: usize>(path: &str, values: [(&str, Option<String>); N]) -> String {
+pub fn with_query<'a>(path: &str, values: impl IntoIterator<Item = (&'a str, Option<String>)>) -> String {
     let given = values.into_iter().filter_map(|(name, value)| Some((name, value?)));
     format!("{path}?{}", form_urlencoded::Serializer::new(String::new()).extend_pairs(given).finish())
 }

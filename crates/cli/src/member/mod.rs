@@ -6,6 +6,7 @@ mod pairing;
 mod paying;
 mod selling;
 mod shelves;
+pub mod statement;
 mod texting;
 pub mod verify;
 
@@ -17,6 +18,7 @@ pub use self::paying::Unpaid;
 pub enum Command {
     #[command(flatten)]
     Paying(paying::Command),
+    Statement(statement::Args),
     #[command(flatten)]
     Texting(texting::Command),
     #[command(flatten)]
@@ -33,6 +35,7 @@ pub fn run(command: Command) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         match command {
             Command::Paying(command) => paying::run(command).await,
+            Command::Statement(args) => statement::run(args).await,
             Command::Texting(command) => texting::run(command).await,
             Command::Selling(command) => selling::run(command).await,
             Command::Keeping(command) => keeping::run(command).await,

@@ -7,6 +7,7 @@ mod growth;
 pub mod keys;
 pub mod plan;
 pub mod release;
+mod report;
 pub mod wards;
 mod wording;
 
@@ -25,6 +26,7 @@ use harrow_sheet::Import;
 use serde_json::json;
 
 use crate::member::handset::{Handset, lines, with_query};
+use crate::member::statement::Dates;
 use crate::output;
 use crate::saving::save;
 
@@ -180,21 +182,18 @@ enum Command {
     },
     /// List the audits that the desk has kept, or save one
     Audits {
-        /// Write a journal for hledger
+        /// Write a journal for hledger. Those of dates that do not overlap add up
         #[arg(long, value_name = "FILE")]
         journal: Option<PathBuf>,
         /// Of this audit, and not of the last
         #[arg(long, requires = "journal")]
         number: Option<u32>,
-        /// List only this day and later ones, as in 2027-01-01. Journals of dates that do not overlap add up
-        #[arg(long, value_name = "DATE", requires = "journal")]
-        first_day: Option<String>,
-        /// List only this day and earlier ones
-        #[arg(long, value_name = "DATE", requires = "journal")]
-        last_day: Option<String>,
+        #[command(flatten)]
+        dates: Dates,
         #[command(flatten)]
         desk: Handset,
     },
+    Report(report::Args),
     /// After a handover, save the audits, the notices and the list of those yet to join, for the new steward
     Records {
         file: PathBuf,
@@ -257,15 +256,15 @@ async fn work(command: Command) -> Result<()> {
         Command::Opening { listed, name, desk, .. } => {
             desk.post("/v1/steward/opening", &Reassignment { listed, member: name }, wording::entry).await
         }
-        Command::Audits { journal: None, desk, .. } => desk.list("/v1/steward/audits", wording::kept).await,
-        Command::Audits { journal: Some(file), number, first_day, last_day, desk } => {
+        Command::Report(args) => report::run(args).await,
+        Command::Audits { journal: None, dates, desk, .. } => {
+            ensure!(!dates.is_given(), "dates choose what a journal holds: add --journal FILE");
+            desk.list("/v1/steward/audits", wording::kept).await
+        }
+        Command::Audits { journal: Some(file), number, dates, desk } => {
             let path = with_query(
                 JOURNAL,
-                [
-                    ("number", number.map(|it| it.to_string())),
-                    ("first_day", first_day),
-                    ("last_day", last_day),
-                ],
+                dates.query().into_iter().chain([("number", number.map(|it| it.to_string()))]),
             );
             desk.visit(async |visit| export(visit, &path, &file, A_JOURNAL).await).await?;
             report_saved(&desk, &file)

@@ -1,30 +1,22 @@
-//! Where one member stands, and their statement.
+//! Where one member stands.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use harrow_base::{Duration, Time};
-use harrow_charter::MemberId;
+use harrow_base::Duration;
 use harrow_charter::stewardship::Membership;
-use harrow_ledger::papers::Order;
-use harrow_ledger::wallet::Held;
 use harrow_member::account::Funds;
 pub(super) use harrow_member::account::{is_spent, payments_of, sum};
-use harrow_node::pairing::{Booking, Entry, Source};
-use harrow_node::{Handset, Notice, Outcome, Payment, Request, Taking};
+use harrow_node::{Handset, Notice, Outcome, Payment, Request};
 use serde::{Deserialize, Serialize};
 
-use super::backups::shelves;
-use super::forms::{State, made_s, stamped_s};
-use super::till::{Listing, Period, load_till, times_made};
+use super::till::Listing;
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
-use crate::statement::{Kind, Line, Statement, newest_first};
 
 /// With less than one part in this many of the credit limit left, the member is warned.
 const NEAR_LIMIT_PARTS: i128 = 5;
@@ -79,8 +71,6 @@ pub fn routes() -> Router<Arc<Household>> {
             "/v1/account/take-back",
             post(async |caller, listing| account(caller, listing, Wish::TakeBack).await),
         )
-        .route("/v1/statement", get(async |caller, listing| statement(&caller, listing).await.map(Json)))
-        .route("/v1/statement.csv", get(csv))
 }
 
 enum Wish {
@@ -155,172 +145,4 @@ fn usual_wait_s(turn: &Turn<Handset>, payments: &[Payment]) -> Result<Option<f64
     let mut waits: Vec<_> = waits.take(RECENT_PAYMENTS).collect();
     waits.sort();
     Ok(waits.get(waits.len().saturating_sub(1) / 2).map(|wait| wait.as_secs_f64()))
-}
-
-/// The payments that another device made, or a handset that this one has replaced, each with its payee and number.
-fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<(MemberId, Source, Line)> {
-    let (charter, today) = (turn.node.charter(), turn.node.date(turn.now));
-    let line = |(order, date): (Order, Time)| {
-        let (payee, amount) = order.payment().filter(|_| order.is_listed(charter))?;
-        let line = Line {
-            server: None,
-            at_s: (turn.now - today.since(date)).as_secs_f64(),
-            made_s: None,
-            stamped_s: None,
-            with: charter.member(payee).name.to_owned(),
-            amount: -i128::from(amount),
-            // The other device may have had the receipt, and shown it as completed.
-            state: match turn.node.awaits_receipt(member, order.seq) {
-                true => State::Unreceipted,
-                false => State::Completed,
-            },
-            moved: true,
-            kind: order.paid_for.refund_of().map_or(Kind::Payment, |_| Kind::RefundGiven),
-            sale: order.paid_for.sale().map(|number| number.0),
-            note: "(from another handset)".into(),
-            id: None,
-            seq: None,
-            own_seq: Some(order.seq),
-        };
-        Some((payee, Source::Past(order.seq), line))
-    };
-    turn.node.past_payments(member).into_iter().filter_map(line).collect()
-}
-
-async fn statement(
-    caller: &Caller,
-    listing: Result<Query<Listing>, QueryRejection>,
-) -> Result<Statement, Problem> {
-    let Query(listing) = listing?;
-    let (own, span_s) = (caller.own("member", listing.member.as_deref())?, listing.span_s(caller)?);
-    shelves::ask(caller, own, listing.shelf, move |mut turn| draw_up(&mut turn, own, &listing, span_s)).await
-}
-
-fn draw_up(
-    turn: &mut Turn<Handset>,
-    own: MemberId,
-    listing: &Listing,
-    span_s: Option<Range<f64>>,
-) -> Result<Statement, Problem> {
-    let is_tills = listing.is_tills();
-    let (tills_span_s, span_s) = if is_tills && !listing.today { (span_s, None) } else { (None, span_s) };
-    let period =
-        is_tills.then(|| Period::new(turn, own, listing, tills_span_s.as_ref(), false)).transpose()?;
-    let refunds = BTreeMap::from_iter(turn.node.given_back(own).into_iter().map(|it| (it.source, it)));
-    let (charter, mut takings) = (turn.node.charter(), turn.node.held_takings());
-    let (mut payments, mut past) = (payments_of(turn.node, own), past_lines(turn, own));
-    takings.retain(|held| held.taking.payee == own);
-    if let Some(Period { trade, .. }) = &period {
-        let line_of = |source| trade.get(&refunds.get(&source).filter(|it| it.ticks.moved.is_some())?.entry);
-        takings.retain(|held| trade.contains_key(&Entry::of(&held.taking)));
-        payments.retain(|payment| line_of(Source::Request(payment.request)).is_some());
-        past.retain(|(_, source, _)| line_of(*source).is_some());
-        for (_, source, line) in &mut past {
-            if line_of(*source).is_some_and(|it| it.booking == Booking::Earlier) {
-                line.kind = Kind::EarlierRefund;
-            }
-        }
-    }
-    let taken: i128 = takings.iter().map(|held| i128::from(held.taking.amount)).sum();
-    let spent = sum(payments.iter().filter(|payment| is_spent(payment)))
-        - past.iter().map(|(.., line)| line.amount).sum::<i128>();
-
-    let mut finds = listing.finder(charter);
-    let mut of_sale = BTreeSet::new();
-    if let Some(number) = listing.sale_number().filter(|_| is_tills) {
-        let paid = load_till(turn, own, |_| true)?.paid.into_iter();
-        let paid = paid.filter(|it| it.for_sale.is_some_and(|sale| sale.0 == number));
-        of_sale.extend(paid.map(|it| (it.taking.payer, Some(it.taking.seq))));
-    }
-    let mut is_wanted = |with, seq, at_s: f64| {
-        span_s.as_ref().is_none_or(|span_s| span_s.contains(&at_s))
-            && (finds(with) || of_sale.contains(&(with, seq)))
-    };
-    let refunded_by = |source| refunds.get(&source).map(|it| it.entry.seq);
-    // A date has the lines that bear it. `since_s` goes by arrival, so that whoever follows by it misses none.
-    let made = if listing.date.is_some() { times_made(turn, own)? } else { BTreeMap::new() };
-    takings.retain(|Held { taking: it, .. }| {
-        let at_s = made.get(&(it.payer, it.seq)).copied().unwrap_or(it.received_at.as_secs_f64());
-        is_wanted(it.payer, Some(it.seq), at_s)
-    });
-    payments.retain(|it| {
-        is_wanted(it.purchase.payee, refunded_by(Source::Request(it.request)), it.keyed_at.as_secs_f64())
-    });
-    past.retain(|(with, source, line)| is_wanted(*with, refunded_by(*source), line.at_s));
-    let (count, limit) = (takings.len() + payments.len() + past.len(), listing.limit.unwrap_or(usize::MAX));
-
-    let newest =
-        BTreeSet::from_iter(takings.iter().rev().take(limit).map(|it| (it.taking.payer, it.taking.seq)));
-    let is_newest = |taking: &Taking| newest.contains(&(taking.payer, taking.seq));
-    let refunded = BTreeSet::from_iter(refunds.values().map(|it| (it.entry.customer, it.entry.seq)));
-    let is_refunded = |taking: &Taking| refunded.contains(&(taking.payer, taking.seq));
-    let till = load_till(turn, own, |held| is_newest(&held.taking) || is_refunded(&held.taking))?;
-    let name = |member| charter.member(member).name.to_owned();
-    let paid_in = till.paid.iter().filter(|paid| is_newest(&paid.taking)).map(|paid| Line {
-        at_s: paid.taking.received_at.as_secs_f64(),
-        made_s: made_s(turn.node, paid),
-        stamped_s: stamped_s(turn.node, paid),
-        with: name(paid.taking.payer),
-        amount: paid.taking.amount.into(),
-        state: State::Completed,
-        moved: true,
-        kind: match paid.refund_of {
-            Some(_) => Kind::RefundReceived,
-            None if !paid.is_trade() => Kind::Payment,
-            None if paid.is_recovered => Kind::EarlierTaking,
-            None => Kind::Taking,
-        },
-        sale: paid.for_sale.map(|number| number.0),
-        server: paid.server.clone(),
-        note: if paid.is_recovered {
-            format!("(earlier payment) {}", paid.note()).trim_end().into()
-        } else {
-            paid.note()
-        },
-        id: None,
-        seq: Some(paid.taking.seq),
-        own_seq: paid.refund_of,
-    });
-    let by_number = BTreeMap::from_iter(till.paid.iter().map(|it| ((it.taking.payer, it.taking.seq), it)));
-    let name_sale = |source, line: Line| {
-        let refund = refunds.get(&source).filter(|_| is_tills);
-        let paid = refund.and_then(|it| by_number.get(&(it.entry.customer, it.entry.seq)));
-        let sale = paid.and_then(|it| it.for_sale).map(|number| number.0);
-        Line { sale: line.sale.or(sale), server: paid.and_then(|it| it.server.clone()), ..line }
-    };
-    let line_of = |payment: Payment| Line {
-        at_s: payment.keyed_at.as_secs_f64(),
-        made_s: None,
-        stamped_s: None,
-        with: name(payment.purchase.payee),
-        amount: if payment.is_sum_known { -i128::from(payment.purchase.amount) } else { 0 },
-        state: State::of(&payment),
-        moved: is_spent(&payment),
-        kind: payment.purchase.paid_for.refund_of().map_or(Kind::Payment, |_| Kind::RefundGiven),
-        sale: payment.purchase.sale().map(|number| number.0),
-        server: None,
-        note: payment.purchase.note,
-        id: Some(payment.request.0),
-        seq: None,
-        own_seq: payment.seq,
-    };
-    let paid_out = payments.into_iter().map(|it| name_sale(Source::Request(it.request), line_of(it)));
-    let past = past.into_iter().map(|(_, source, line)| name_sale(source, line));
-    let paid_out = newest_first(past, paid_out).into_iter().rev();
-    let mut lines = newest_first(paid_in, paid_out);
-    lines.truncate(limit);
-    let is_whole = span_s.is_none() && listing.search.is_empty() && lines.len() == count;
-    let opening = if is_whole && !is_tills { charter.opening_balance(own) } else { 0 };
-    let due = match period.map(|period| period.sums()) {
-        Some(sums) => Some(sums.total - sums.refunded + sums.earlier),
-        None => turn.node.balance(own),
-    };
-    let unlisted = due.filter(|_| is_whole).map_or(0, |due| due - opening - taken + spent);
-    Ok(Statement { lines, count, opening, unlisted })
-}
-
-async fn csv(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Result<String, Problem> {
-    let listing = listing?;
-    let (zone, is_tills) = (listing.zone(&caller)?, listing.is_tills());
-    Ok(statement(&caller, Ok(listing)).await?.to_csv(&caller.clock, &zone, is_tills))
 }

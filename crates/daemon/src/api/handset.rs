@@ -54,6 +54,7 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
         .merge(locks::routes())
         .merge(super::lodger::routes())
         .merge(phones::routes(pairing).route_layer(unlocked))
+        .merge(super::statement::routes())
         .merge(steward::routes())
         .merge(texts::routes())
         .merge(till::routes())

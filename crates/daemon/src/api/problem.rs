@@ -7,6 +7,7 @@ use axum::{Json, Router};
 use super::forms::Refusal;
 use crate::StoreError;
 use crate::backup::BackupError;
+use crate::dates::Unreadable;
 use crate::driver::Halted;
 
 /// Why a request was turned down, as a sentence that names the place and the cure.
@@ -44,6 +45,12 @@ impl From<Halted> for Problem {
 impl From<BackupError> for Problem {
     fn from(error: BackupError) -> Self {
         Self::invalid(format!("backup: {error}"))
+    }
+}
+
+impl From<Unreadable> for Problem {
+    fn from(error: Unreadable) -> Self {
+        Self::invalid(error.to_string())
     }
 }
 

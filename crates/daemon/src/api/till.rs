@@ -17,7 +17,6 @@ use harrow_charter::{Charter, MemberId};
 use harrow_ledger::wallet::Held;
 use harrow_node::pairing::{Booking, DayLine, SALES, Sale, Sums, TABLE, Till};
 use harrow_node::{Handset, SaleNumber};
-use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +26,7 @@ use super::backups::shelves;
 use super::forms::{self, SaleForms, ServerTotal};
 use super::{Caller, Household, Problem, Reply};
 use crate::clock::zone;
+use crate::dates::{Almanac, Dates};
 use crate::driver::Turn;
 use crate::names::search;
 
@@ -48,6 +48,12 @@ pub(super) struct Listing {
     pub shelf: Option<u64>,
     /// Only the lines of this calendar day.
     pub date: Option<String>,
+    /// For the statement alone: that of a month, or of these days, with its balances.
+    pub month: Option<String>,
+    pub first_day: Option<String>,
+    pub last_day: Option<String>,
+    /// For the statement alone: part of a name or a note, a sum, or a date.
+    pub find: String,
     /// The name of the time zone for that, and for an export's local times.
     pub zone: Option<String>,
     pub search: String,
@@ -59,23 +65,31 @@ impl Listing {
         self.till || self.today || self.day.is_some()
     }
 
-    pub fn zone(&self, caller: &Caller) -> Result<TimeZone, Problem> {
-        zone_named(caller, self.zone.as_deref())
+    pub fn almanac(&self, caller: &Caller) -> Result<Almanac, Problem> {
+        Ok(Almanac { clock: caller.clock, zone: zone_named(caller, self.zone.as_deref())? })
     }
 
-    /// The readings of the handset's clock that `date` or `since_s` asks for.
+    pub fn dates(&self) -> Result<Dates, Problem> {
+        Ok(Dates::read([&self.month, &self.first_day, &self.last_day])?)
+    }
+
+    /// The readings of the handset's clock that its dates or `since_s` ask for.
     pub fn span_s(&self, caller: &Caller) -> Result<Option<Range<f64>>, Problem> {
         if self.since_s.is_some_and(|since_s| !since_s.is_finite()) {
             return Err(Problem::invalid("since_s: give a number of seconds"));
         }
-        let Some(date) = &self.date else { return Ok(self.since_s.map(|since_s| since_s..f64::INFINITY)) };
-        let (zone, clock) = (self.zone(caller)?, caller.clock);
-        let start_s = |date: Date| {
-            let unix = zone.to_timestamp(date.into())?.as_duration();
-            Ok::<_, jiff::Error>(clock.at(unix.try_into().unwrap_or_default()).as_secs_f64())
-        };
-        let span = date.parse().and_then(|date: Date| Ok(start_s(date)?..start_s(date.tomorrow()?)?));
-        span.map(Some).map_err(|_| Problem::invalid("date: write it like 2027-03-21"))
+        let mut dates = self.dates()?;
+        if !dates.is_whole() && (self.is_tills() || self.date.is_some() || self.since_s.is_some()) {
+            return Err(Problem::invalid(
+                "month: a statement of a month or of some days takes no other time",
+            ));
+        } else if let Some(date) = &self.date {
+            let date = Some(date.parse().map_err(|_| Problem::invalid("date: write it like 2027-03-21"))?);
+            dates = Dates { from: date, to: date };
+        } else if dates.is_whole() {
+            return Ok(self.since_s.map(|since_s| since_s..f64::INFINITY));
+        }
+        Ok(Some(self.almanac(caller)?.span_s(dates)))
     }
 
     /// A search of the till's lines also finds those of this sale.
@@ -155,6 +169,9 @@ async fn till(
     if sells_only && (listing.date.is_some() || listing.day.is_some() || listing.shelf.is_some()) {
         let sentence = "this phone may only sell: ask the stallholder about other days";
         return Err(Problem(StatusCode::FORBIDDEN, sentence.into()));
+    }
+    if !listing.dates()?.is_whole() || !listing.find.is_empty() {
+        return Err(Problem::invalid("month: a till lists one date at a time: ask the statement for more"));
     }
     let shelf = listing.shelf;
     if ends_day && shelf.is_some() {
@@ -259,6 +276,9 @@ pub(super) fn times_made(
     turn: &Turn<Handset>,
     own: MemberId,
 ) -> Result<BTreeMap<(MemberId, u32), f64>, Problem> {
+    if !turn.node.held_takings().iter().any(|held| held.is_recovered) {
+        return Ok(BTreeMap::new());
+    }
     let late = load_till(turn, own, |held| held.is_recovered)?.paid.into_iter();
     Ok(late
         .filter_map(|it| Some(((it.taking.payer, it.taking.seq), forms::made_s(turn.node, &it)?)))

@@ -6,7 +6,9 @@ use std::process::Command;
 use harrow_base::Time;
 use harrow_charter::{Charter, MemberId};
 use harrow_daemon::Clock;
-use harrow_daemon::journal::{Dates, DatesError};
+use harrow_daemon::dates::{Almanac, Dates, Month};
+use harrow_daemon::journal::DatesError;
+use harrow_daemon::trade_report::Report;
 use harrow_steward::desk::{AUDITS, Audit, Books, Entry, PERIODS, Period, reckon};
 use jiff::civil::{Date, date};
 use jiff::tz::TimeZone;
@@ -42,13 +44,21 @@ fn audit(day: u64, brought_forward: i128, payments: &[(u64, u32, u64)]) -> Audit
     audit
 }
 
-fn journal_in(zone: &str, audits: &[Audit], dates: Dates) -> Result<String, DatesError> {
+fn books(audits: &[Audit]) -> Books {
     let previous = |index: usize| index.checked_sub(1).map(|it| &audits[it]);
     let periods = audits.iter().enumerate().map(|(index, it)| Period::of(it, previous(index))).collect();
-    let last = audits.last().unwrap();
-    let books = Books::until(last, periods, [].into());
+    Books::until(audits.last().unwrap(), periods, [].into())
+}
+
+fn report(audits: &[Audit], dates: Dates) -> Report {
+    let (as_of_s, almanac) =
+        (audits.last().unwrap().as_of.as_secs_f64(), Almanac { clock: CLOCK, zone: TimeZone::UTC });
+    Report::new(&books(audits), as_of_s, dates, &charter(), &almanac)
+}
+
+fn journal_in(zone: &str, audits: &[Audit], dates: Dates) -> Result<String, DatesError> {
     harrow_daemon::journal::journal(
-        (last, &books),
+        (audits.last().unwrap(), &books(audits)),
         dates,
         &charter(),
         (&CLOCK, &TimeZone::get(zone).unwrap()),
@@ -155,4 +165,53 @@ async fn the_audits_that_each_release_kept_begin_the_books() {
         assert!(!first.payments.is_empty());
         assert_eq!(PERIODS.sorted(&rows).unwrap().next().unwrap().unwrap().1, Period::of(&first, None));
     }
+}
+
+/// Ada pays each day's number in hundredths, and there is an audit every third day.
+#[test]
+fn twelve_months_of_reports_and_of_journals_add_up_to_the_year() {
+    let paid_before = |day: u64| (1..day).sum::<u64>() as i128;
+    let audit_of = |day: u64| {
+        let payments = Vec::from_iter((day - 2..=day).map(|it| (it, it as u32, it)));
+        audit(day, paid_before(day - 2), &payments)
+    };
+    let audits = Vec::from_iter((3..=366).step_by(3).map(audit_of));
+    let months = Vec::from_iter((0..12).map(|it| Dates::of(Month(2027 * 12 + it))));
+    let mut balance = 0;
+    for &month in &months {
+        let Report { closed, turnover, chart, accounts, .. } = report(&audits, month);
+        let bruno = accounts.iter().find(|it| it.member == "Bruno").unwrap();
+        assert_eq!(
+            (closed, bruno.opening, bruno.paid_in, bruno.closing),
+            (true, balance, turnover, balance + turnover)
+        );
+        assert_eq!(accounts.iter().map(|it| it.closing).sum::<i128>(), 0);
+        assert_eq!(chart.iter().map(|it| it.turnover).sum::<i128>(), turnover);
+        assert_eq!(chart.len(), month.to.unwrap().day() as usize);
+        balance = bruno.closing;
+    }
+    let year = report(&audits, Dates { from: months[0].from, to: months[11].to });
+    assert_eq!((year.turnover, balance, year.chart.len()), (paid_before(365), paid_before(365), 12));
+    let journals = Vec::from_iter(months.iter().map(|&it| journal_in("UTC", &audits, it).unwrap()));
+    assert!(hledger(&Vec::from_iter(&journals)).is_none_or(|it| it == "664.30"));
+}
+
+#[test]
+fn a_report_marks_arrears_and_idleness_and_owns_to_what_no_audit_saw() {
+    let of = |from, to| {
+        report(&four_audits(), Dates { from: Some(date(2027, 1, from)), to: Some(date(2027, 1, to)) })
+    };
+    let marks = |report: &Report, name| {
+        report.accounts.iter().find(|it| it.member == name).map(|it| (it.in_arrears, it.idle)).unwrap()
+    };
+    let [first, quiet, last] = [of(1, 8), of(9, 15), of(16, 31)];
+    assert_eq!(
+        [marks(&first, "Ada"), marks(&quiet, "Ada"), marks(&quiet, "Bruno")],
+        [(false, false), (true, true), (false, true)]
+    );
+    assert_eq!(
+        (last.turnover, last.unseen, last.closed, last.last_day.as_str()),
+        (3200, 1600, false, "2027-01-21")
+    );
+    assert!(last.to_csv().contains("\"Bruno\",15.00,32.00,0.00,16.00,63.00,"), "{}", last.to_csv());
 }

@@ -43,7 +43,7 @@ const HANDSET: Table = &[
     (OwnPin, "POST", "backup loss/dismiss phones/invitation phones/{number}/unpair upgrade"),
     (StewardsPin, "GET", "steward steward/members steward/members.csv steward/expected steward/relays"),
     (StewardsPin, "GET", "steward/readiness steward/audit steward/audits steward/journal succession"),
-    (StewardsPin, "GET", "steward/records"),
+    (StewardsPin, "GET", "steward/records steward/report steward/report.csv"),
     (StewardsPin, "POST", "steward/admit steward/import steward/welcome steward/limit steward/freeze"),
     (
         StewardsPin,

@@ -1,22 +1,15 @@
-// The balance, and the statement behind it.
+// The balance, and the latest payments.
 
 import { get, post } from "../shared/api.js";
-import { action, badge, field, h, show, showEach, theirs, withoutCommands } from "../shared/dom.js";
+import { action, h, show, showEach, theirs, withoutCommands } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { link, wake } from "../shared/shell.js";
 import { attention } from "./attention.js";
-import { exportStatement, me, personRow, stateBadge, time } from "./me.js";
+import { me, time } from "./me.js";
 import { newest, notice } from "./notices.js";
-import { asSaved } from "./shelf.js";
+import { line } from "./statement.js";
 
 const LATEST_LINES = 6;
-const PAGE_LINES = 50;
-
-function line({ at_s, made_s, stamped_s, with: name, amount, state, moved, note, id, seq }) {
-  const href = id != null ? link("payment", { id }) : seq != null ? link("receipt", { payer: name, seq }) : null;
-  const sum = h(`span.sum.${state}`, {}, amount > 0 ? "+" : "", (amount !== 0 || moved) && money(amount));
-  return personRow(href, name, [time(made_s ?? at_s), made_s == null && stamped_s != null && ` · dated ${time(stamped_s)}`, note && [" · ", theirs(note)]], sum, moved && state === "pending" ? badge("waiting", "Pending, signed") : stateBadge(state));
-}
 
 const asOf = (checked_s, checking) => h("div.spread", {},
   h("small", {}, "The ", h("a", { href: link("meanings") }, "witnesses"), ` confirmed it as of ${time(checked_s)}. Later payments count once this handset hears of them.`),
@@ -68,42 +61,7 @@ export function home() {
       const all = await get("/v1/notices");
       showEach(notices, newest(all), notice);
       toAll.hidden = all.length === 0;
-      showEach(lines, (await get("/v1/statement", { limit: LATEST_LINES })).lines, line);
-    },
-  };
-}
-
-export function statement({ shelf }) {
-  // Whoever comes back from a line finds the list as they left it.
-  const wanted = { limit: PAGE_LINES, search: "", shelf, ...history.state };
-  const want = (more) => {
-    history.replaceState(Object.assign(wanted, more), "");
-    wake();
-  };
-  const lines = h("ul.rows", { "data-empty": "No payments." });
-  const unlisted = h("p.note");
-  const older = h("button.plain", { onclick: () => want({ limit: wanted.limit + PAGE_LINES }) }, "Show older");
-  return {
-    title: shelf ? "A statement on the shelf" : "Statement",
-    back: link(shelf ? "shelves" : "home"),
-    tab: "home",
-    body: [
-      shelf && asSaved(),
-      action("Export as CSV", () => exportStatement("statement.csv", { shelf }), ".plain"),
-      field("Find a name", { type: "search", value: wanted.search, oninput: (event) => want({ search: event.target.value }) }),
-      lines,
-      older,
-      unlisted,
-    ],
-    async refresh() {
-      const found = await get("/v1/statement", wanted);
-      // A shelved payment has no page of its own.
-      showEach(lines, shelf ? found.lines.map((it) => ({ ...it, id: null })) : found.lines, line);
-      older.hidden = found.lines.length === found.count;
-      show(unlisted, [found.opening, found.unlisted], ([opening, sum]) => [
-        opening !== 0 && `Your opening balance was ${money(opening)}. `,
-        sum !== 0 && `Payments that this handset has no record of come to ${money(sum)}.`,
-      ]);
+      showEach(lines, (await get("/v1/statement", { limit: LATEST_LINES })).lines.map((it) => ({ ...it, balance: null })), line);
     },
   };
 }

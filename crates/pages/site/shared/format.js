@@ -55,3 +55,17 @@ export function when(seconds, clock) {
   const date = momentOf(seconds, clock);
   return (date.toDateString() === new Date().toDateString() ? TIME : DATE).format(date);
 }
+
+/** The exchange's months up to that of `now_s`, newest first, each like `["2027-03", "March 2027"]`. */
+export function monthsUntil(now_s, clock) {
+  const [first, last] = [0, now_s].map((seconds) => monthCount(dateOf(seconds, clock)));
+  return Array.from({ length: last - first + 1 }, (_, back) => monthAt(last - back));
+}
+
+/** How many months lie before that of a date like 2027-03-21. */
+export const monthCount = (date) => Number(date.slice(0, 4)) * 12 + Number(date.slice(5, 7)) - 1;
+
+export function monthAt(count) {
+  const start = new Date(Math.floor(count / 12), count % 12);
+  return [start.toLocaleDateString("sv").slice(0, 7), start.toLocaleDateString([], { month: "long", year: "numeric" })];
+}

@@ -5,7 +5,10 @@ import { action, announce, badge, h, sentence, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { go } from "../shared/shell.js";
 
-/** The last answer to `GET /v1/steward`. */
+/**
+ * The last answer to `GET /v1/steward`.
+ * @type {Record<string, any>}
+ */
 export const desk = {};
 
 export const refreshDesk = async () => Object.assign(desk, await get("/v1/steward"));

@@ -1,4 +1,4 @@
-//! For the treasurer: the audits that the desk has kept, and the members as a sheet.
+//! For the treasurer: the audits that the desk has kept, the books' journal and report, and the members as a sheet.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,16 +13,17 @@ use harrow_charter::stewardship::Membership;
 use harrow_node::Handset;
 use harrow_steward::Desk;
 use harrow_steward::desk::{AUDITS, Audit, Books, PERIODS, RECORD_TABLES, TaskError};
-use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
 use super::{Steward, check_is, problem};
 use crate::api::till::zone_named;
 use crate::api::{Caller, Household, Problem, Reply};
 use crate::clock::zone;
+use crate::dates::{Almanac, Dates};
 use crate::driver::Turn;
-use crate::journal::{Dates, journal};
+use crate::journal::journal;
 use crate::statement::{inert, local_time, sheet};
+use crate::trade_report::Report;
 use crate::{StoreError, expected, money};
 
 const MEMBER_COLUMNS: [&str; 7] =
@@ -39,10 +40,11 @@ pub struct Kept {
     pub in_order: bool,
 }
 
-#[derive(Deserialize)]
-struct Choice {
+#[derive(Default, Deserialize)]
+pub(super) struct Choice {
     number: Option<u32>,
     zone: Option<String>,
+    month: Option<String>,
     first_day: Option<String>,
     last_day: Option<String>,
 }
@@ -51,6 +53,11 @@ pub(super) fn routes() -> Router<Arc<Household>> {
     Router::new()
         .route("/v1/steward/audits", get(list))
         .route("/v1/steward/journal", get(export))
+        .route("/v1/steward/report", get(async |caller, choice| report(caller, choice).await.map(Json)))
+        .route(
+            "/v1/steward/report.csv",
+            get(async |caller, choice| report(caller, choice).await.map(|it| it.to_csv())),
+        )
         .route("/v1/steward/members.csv", get(members))
 }
 
@@ -83,32 +90,52 @@ async fn list(caller: Caller) -> Reply<Vec<Kept>> {
     Ok(Json(kept(&caller).await?.into_iter().map(summary).collect()))
 }
 
-async fn export(caller: Caller, choice: Result<Query<Choice>, QueryRejection>) -> Result<String, Problem> {
-    let mut audits = kept(&caller).await?;
-    let Query(Choice { number, zone, first_day, last_day }) = choice?;
-    let dates = Dates { from: date("first_day", first_day)?, to: date("last_day", last_day)? };
-    let zone = zone_named(&caller, zone.as_deref())?;
+/// The books as far as one audit, and the days of them that are wanted.
+pub(super) struct Chosen {
+    pub audit: Audit,
+    pub books: Books,
+    pub dates: Dates,
+    pub almanac: Almanac,
+}
+
+pub(super) async fn choose(caller: &Caller, choice: Choice) -> Result<Chosen, Problem> {
+    let Choice { number, zone, month, first_day, last_day } = choice;
+    let mut audits = kept(caller).await?;
+    let dates = Dates::read([&month, &first_day, &last_day])?;
+    let almanac = Almanac { clock: caller.clock, zone: zone_named(caller, zone.as_deref())? };
     let audit = match number {
         Some(number) => audits.remove(&number).ok_or(Problem(
             StatusCode::NOT_FOUND,
-            format!("number: no audit {number} is kept: pick one from `harrow steward audits`"),
+            format!(
+                "number: no audit {number} is kept: pick one under Audit, or from `harrow steward audits`"
+            ),
         )),
         None => audits
             .pop_last()
             .map(|(_, audit)| audit)
             .ok_or(Problem(StatusCode::CONFLICT, "no audit has finished: begin one, and wait for it".into())),
-    };
-    let (audit, charter, clock) = (audit?, caller.charter(), caller.clock);
+    }?;
     let rows = caller.handle.ask(|turn: Turn<Handset>| turn.store.table(PERIODS.prefix)).await??;
     let periods: BTreeMap<_, _> = PERIODS.load(&rows).map_err(StoreError::Unusable)?;
-    let books = Books::until(&audit, periods.into_values().collect(), charter.opening_balances());
-    journal((&audit, &books), dates, &charter, (&clock, &zone))
+    let books = Books::until(&audit, periods.into_values().collect(), caller.charter().opening_balances());
+    Ok(Chosen { audit, books, dates, almanac })
+}
+
+async fn export(caller: Caller, choice: Result<Query<Choice>, QueryRejection>) -> Result<String, Problem> {
+    let Chosen { audit, books, dates, almanac } = choose(&caller, choice?.0).await?;
+    journal((&audit, &books), dates, &caller.charter(), (&almanac.clock, &almanac.zone))
         .map_err(|error| Problem::invalid(error.to_string()))
 }
 
-fn date(field: &str, typed: Option<String>) -> Result<Option<Date>, Problem> {
-    let unfit = |_| Problem::invalid(format!("{field}: that is no date: write it like 2027-01-31"));
-    typed.map(|it| it.trim().parse().map_err(unfit)).transpose()
+async fn report(caller: Caller, choice: Result<Query<Choice>, QueryRejection>) -> Result<Report, Problem> {
+    let Chosen { audit, books, dates, almanac } = choose(&caller, choice?.0).await?;
+    let (as_of_s, audited) = (audit.as_of.as_secs_f64(), almanac.day(audit.as_of.as_secs_f64()));
+    if dates.from > Some(audited) {
+        return Err(Problem::invalid(format!(
+            "first_day: the last audit was on {audited}: audit again first"
+        )));
+    }
+    Ok(Report::new(&books, as_of_s, dates, &caller.charter(), &almanac))
 }
 
 /// Balances are those of the last complete audit. A cell is empty where no audit has shown its value.
