@@ -360,7 +360,9 @@ pub(crate) fn short(&RecordKey { hash: [a, b, c, d, ..], .. }: &RecordKey) -> [u
 /// Of the first `edition` amendments. `None` if the charter has fewer.
 fn log_check(charter: &Charter, edition: u32) -> Option<[u8; 2]> {
     let mut hasher = blake3::Hasher::new();
-    charter.amendments().get(..edition as usize)?.iter().for_each(|it| _ = hasher.update(&it.signature.0));
+    for amendment in charter.amendments().get(..edition as usize)? {
+        hasher.update(amendment.identity());
+    }
     hasher.finalize().as_bytes().first_chunk().copied()
 }
 

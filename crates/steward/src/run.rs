@@ -140,7 +140,7 @@ impl Run {
 
 fn digest(amendments: &[Amendment]) -> [u8; 8] {
     let (mut hasher, mut digest) = (blake3::Hasher::new(), [0; 8]);
-    amendments.iter().for_each(|it| _ = hasher.update(&it.signature.0));
+    amendments.iter().for_each(|it| _ = hasher.update(it.identity()));
     hasher.finalize_xof().fill(&mut digest);
     digest
 }

@@ -120,7 +120,7 @@ impl Move {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub struct Amendment {
     /// Its place in the log, from 1.
     pub number: u32,
@@ -128,7 +128,19 @@ pub struct Amendment {
     pub signature: Signature,
 }
 
+impl PartialEq for Amendment {
+    fn eq(&self, other: &Self) -> bool {
+        (self.number, &self.change, self.identity()) == (other.number, &other.change, other.identity())
+    }
+}
+
 impl Amendment {
+    /// What tells it from any other of its number. Two desks may each fill a number with a lapse, which is the same whoever
+    /// signs it.
+    pub fn identity(&self) -> &[u8] {
+        if self.change == Change::Lapse { b"lapse" } else { &self.signature.0 }
+    }
+
     /// The next in the charter's log.
     pub fn sign(change: Change, steward: &Secret, charter: &Charter) -> Self {
         let number = charter.edition() + 1;

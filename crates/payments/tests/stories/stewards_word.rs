@@ -5,13 +5,14 @@ mod openings;
 use harrow_base::disk::Disk;
 use harrow_charter::keys::{Card, Secret, Words};
 use harrow_charter::signature::Pairings;
-use harrow_charter::stewardship::{Amendment, Change, Membership, Move, Steward};
+use harrow_charter::stewardship::{Amendment, Change, Membership, Move, Steward, Successor};
 use harrow_charter::{Address, Charter, HandsetId};
 use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::papers::{Certificate, Deed, Objections, Order, Stamp, Submission, Tally};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Refused};
 use harrow_payments::wallet::Waiting;
+use harrow_steward::message::LogHead;
 
 use crate::exchange::*;
 
@@ -493,4 +494,18 @@ fn one_that_they_turn_down_for_want_of_a_thaw_or_a_higher_limit_waits_for_them()
         exchange.settle();
         assert_eq!(exchange.outcome(request), Some(Completed));
     }
+}
+
+#[test]
+fn two_logs_are_the_same_though_the_steward_filled_a_number_in_one_and_the_deputy_in_the_other() {
+    let (mut exchange, deputy) = (exchange(), Secret::from_seed(&[201; 32]));
+    let offer = Successor::sign(HandsetId(CAT.0), &deputy, &exchange.charter);
+    amend(&mut exchange, Change::Deputy(Some(offer)), &[]);
+    let with = |change, key: &Secret| {
+        exchange.charter.amended(&Amendment::sign(change, key, &exchange.charter), &Pairings).unwrap()
+    };
+    let (stewards, deputys) = (with(Change::Lapse, &steward()), with(Change::Lapse, &deputy));
+    assert!(LogHead::of(&stewards).agrees_with(&deputys));
+    assert_eq!(stewards.amendments(), deputys.amendments());
+    assert!(!LogHead::of(&stewards).agrees_with(&with(freeze(true), &steward())));
 }
