@@ -217,6 +217,7 @@ impl Payment {
         let state = State::of(&payment);
         let (refused_for, left_then) = match payment.obstacle {
             Some(Obstacle::Funds { left }) => (Some(RefusedFor::Funds), left.try_into().ok()),
+            Some(Obstacle::UnknownFunds) => (Some(RefusedFor::Funds), None),
             Some(Obstacle::Frozen) => (Some(RefusedFor::Frozen), None),
             Some(Obstacle::Leaving) => (Some(RefusedFor::Leaving), None),
             None => (None, None),

@@ -40,6 +40,8 @@ pub enum Obstacle {
     Frozen,
     /// The payer or the payee was leaving the exchange, or had left.
     Leaving,
+    /// The payer had too little. How much is not known, since a taking was undecided.
+    UnknownFunds,
 }
 
 /// What a pending payment is waiting for.

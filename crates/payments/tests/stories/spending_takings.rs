@@ -299,6 +299,16 @@ fn a_payment_that_needs_an_undecided_taking_waits_and_is_made_once_that_is_finis
 }
 
 #[test]
+fn a_refusal_does_not_say_how_much_was_left_while_a_taking_is_undecided() {
+    let (mut exchange, _) = stuck_payment();
+    exchange.wait_s(DAY_S);
+    exchange.pay(VENDOR, DAN, 5000);
+    exchange.wait_s(600);
+    let refused = exchange.payments(VENDOR).pop().unwrap();
+    assert_eq!(refused.obstacle, Some(harrow_payments::wallet::Obstacle::UnknownFunds));
+}
+
+#[test]
 fn a_payment_that_goes_out_of_turn_is_made_once_though_the_handset_restarts_or_is_put_back() {
     for is_put_back in [false, true] {
         let (mut exchange, stuck) = stuck_payment();

@@ -83,13 +83,14 @@ impl Refusals {
         ahead: i128,
     ) {
         let Some(purchase) = payer.payments().get(request).map(|it| &it.purchase) else { return };
-        let left = (payer.credit_left(turn.charter) + till.at_least() - ahead).max(0);
+        let left_with = |takings: i128| (payer.credit_left(turn.charter) + takings - ahead).max(0);
+        let (least, most) = (left_with(till.at_least()), payer.takings_at_most(till.bounds()).map(left_with));
         let obstacle = if turn.charter.is_frozen(till.member) {
             Obstacle::Frozen
         } else if turn.charter.bars(till.member, purchase.payee) {
             Obstacle::Leaving
-        } else if i128::from(purchase.amount) > left {
-            Obstacle::Funds { left }
+        } else if let Some(left) = most.filter(|&most| i128::from(purchase.amount) > most) {
+            if left == least { Obstacle::Funds { left } } else { Obstacle::UnknownFunds }
         } else {
             return;
         };
