@@ -24,7 +24,7 @@ const VERDICTS = {
   completed: ["good", "Paid", "They have confirmed it."],
   refused: ["bad", "Refused, not paid", "You did not have that much left to spend, your key was frozen, or one of you is leaving the exchange or has left. No money has moved. If a second try is refused too, ask the steward."],
   released: ["quiet", "Cancelled, not paid", "It was stopped in time. No money has moved."],
-  lapsed: ["quiet", "Too old to trace", "It came back with an old backup, or was caught in a deadlock, and will not be paid now. Ask the payee whether it was paid then."],
+  lapsed: ["quiet", "Too old to trace", "It came back with an old backup, was caught in a deadlock, or may repeat an earlier payment, and will not be paid now. Ask the payee whether it was paid then."],
   unreceipted: ["quiet", "Paid, not confirmed", "The witnesses signed it and the money has moved, but they left the exchange without confirming it."],
 };
 
@@ -66,7 +66,8 @@ function outlook(made) {
 /** Why it was refused, as things stood then. */
 function obstacle({ refused_for, left_then }) {
   if (refused_for !== "funds") return { frozen: me.account.frozen ? FROZEN : WAS_FROZEN, leaving: LEAVING }[refused_for];
-  return `That was more than the ${money(left_then)} that you had left to spend. No money has moved. Pay less, or ask the steward for a higher limit.`;
+  const sum = left_then === null ? "" : ` the ${money(left_then)} that`;
+  return `That was more than${sum} you had left to spend. No money has moved. Pay less, or ask the steward for a higher limit.`;
 }
 
 export function payment({ id }) {

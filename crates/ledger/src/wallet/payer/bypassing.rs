@@ -11,6 +11,7 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::{Charter, MemberId};
 
 use super::holding::Elsewhere;
+use super::tracing::may_be_first_try;
 use super::{Account, Payer};
 use crate::papers::{Bypass, Order};
 use crate::wallet::{Binding, Context, Epoch, Keyed, Stage};
@@ -86,7 +87,10 @@ impl Payer {
     }
 
     pub(super) fn lapse_look_alikes(&mut self, cx: &mut Context, order: &Order) {
-        let alike = self.payments.open().filter(|(_, keyed)| self.may_stand_for(order, keyed, cx.charter));
+        let alike = self.payments.open().filter(|&(request, keyed)| {
+            self.may_stand_for(order, keyed, cx.charter)
+                || self.is_released_repeat(request, keyed) && may_be_first_try(order, &keyed.purchase)
+        });
         for request in Vec::from_iter(alike.map(|(request, _)| request)) {
             self.payments.move_to(cx, request, Stage::Lapsing);
         }

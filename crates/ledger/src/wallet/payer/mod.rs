@@ -252,7 +252,9 @@ impl Payer {
 
     /// Notes the wish to cancel a request. Says whether the open number now has to be unlocked afresh.
     pub fn release(&mut self, cx: &mut Context, request: RequestId) -> bool {
+        let stage = self.payments.get(request).and_then(|keyed| self.stage_for_release(request, keyed));
         let must_unlock = self.payments.ask_release(cx, request) && self.wish() != self.account.signed;
+        stage.inspect(|&stage| self.payments.move_to(cx, request, stage));
         if must_unlock {
             self.phase = Some(Phase::Unlocking(None));
         }

@@ -39,6 +39,11 @@ impl Trace {
         Self { was_pending: true, from: numbers.start, until: numbers.end, epoch, is_doubtful }
     }
 
+    /// For a request that came after the device had skipped these numbers.
+    fn of_new((from, until): (Seq, Seq), is_doubtful: bool) -> Self {
+        Self { was_pending: false, from, until, epoch: Epoch::Unknown, is_doubtful }
+    }
+
     /// The first number that is left to read, and the epoch before it.
     pub(super) fn start(self) -> (Seq, Epoch) {
         (self.from, self.epoch)
@@ -87,9 +92,29 @@ impl Payer {
         let is_doubtful = self.has_stood_down()
             || self.past.orders().any(|(order, _)| may_duplicate(order, purchase, may_be_repeat));
         let unseen = self.past.unlisted_span().filter(|_| may_be_repeat || purchase.tag().is_some());
-        let trace =
-            |(from, until)| Trace { was_pending: false, from, until, epoch: Epoch::Unknown, is_doubtful };
-        unseen.map(trace).map(Stage::Tracing).or(is_doubtful.then_some(Stage::Held))
+        unseen
+            .map(|span| Stage::Tracing(Trace::of_new(span, is_doubtful)))
+            .or(is_doubtful.then_some(Stage::Held))
+    }
+
+    /// The stage of a request that may be a repeat, once its release is asked for. A void would say that no money moved,
+    /// which nobody knows if an order with no id looks like it. So it lapses if there is one, and is traced again to see.
+    pub(super) fn stage_for_release(&self, request: RequestId, keyed: &Keyed) -> Option<Stage> {
+        let is_unproven = match keyed.stage {
+            Stage::Tracing(trace) => !trace.was_pending,
+            stage => stage == Stage::Held,
+        };
+        if !is_unproven || keyed.wants_release || !self.may_be_repeat(request, keyed) {
+            None
+        } else if self.past.orders().any(|(order, _)| may_be_first_try(order, &keyed.purchase)) {
+            Some(Stage::Lapsing)
+        } else {
+            self.past.unlisted_span().map(|span| Stage::Tracing(Trace::of_new(span, false)))
+        }
+    }
+
+    pub(super) fn is_released_repeat(&self, request: RequestId, keyed: &Keyed) -> bool {
+        keyed.wants_release && self.may_be_repeat(request, keyed)
     }
 
     /// For an order that the disk does not know, unless the member has said that the request is wanted all the same.
@@ -187,19 +212,23 @@ impl Payer {
         // A page that ends where it begins has met a bypassed number, whose order may have been this request's.
         let is_bypassed = page.until == *first && *has_more && *first < trace.until;
         let mut is_unknowable = is_bypassed;
+        let is_released_repeat = self.is_released_repeat(request, keyed);
         for (order, &date) in page.orders.iter().zip(&agreed.dates) {
             trace.epoch = if order.seq == trace.from { trace.epoch } else { Epoch::Unknown }.after(order);
             trace.from = order.seq.saturating_add(1);
             if keyed.is_ended_by(order, trace.epoch) {
                 return Reading::Found(*order, date);
             } else if self.past.is_foreign(order.seq) {
+                if is_released_repeat && may_be_first_try(order, &keyed.purchase) {
+                    return Reading::Next(Stage::Lapsing);
+                }
                 trace.is_doubtful |= self.may_be_duplicate(request, keyed, order);
                 is_unknowable |=
                     self.may_stand_for(order, keyed, cx.charter) || keyed.is_put_off_by(order, trace.epoch);
             }
         }
         match gap {
-            Gap::OutOfReach if trace.was_pending => return Reading::Next(keyed.stage),
+            Gap::OutOfReach if trace.was_pending || is_released_repeat => return Reading::Next(keyed.stage),
             Gap::OutOfReach => trace.is_doubtful = true,
             Gap::Lost => is_unknowable |= trace.was_pending,
             Gap::Legacy => is_unknowable |= keyed.binding.slot_before_claims().is_some(),
@@ -210,7 +239,7 @@ impl Payer {
             trace.epoch = Epoch::Unknown;
         }
         trace.from = page.until.saturating_add(is_bypassed.into());
-        Reading::Next(if is_unknowable && trace.was_pending {
+        Reading::Next(if is_unknowable && (trace.was_pending || is_released_repeat) {
             Stage::Lapsing
         } else if trace.from < trace.until.min(self.account.next) {
             Stage::Tracing(trace)
@@ -238,9 +267,13 @@ enum Reading {
     Next(Stage),
 }
 
-/// For an order that the disk does not know: it pays the same sale, or it pays just the same and does not say under which id
-/// it was asked for.
+/// For an order that the disk does not know.
 fn may_duplicate(order: &Order, purchase: &Purchase, may_be_repeat: bool) -> bool {
     purchase.sale().is_some() && purchase.has_subject_of(order)
-        || may_be_repeat && order.payment() == Some(purchase.payment()) && !order.names_its_request()
+        || may_be_repeat && may_be_first_try(order, purchase)
+}
+
+/// It pays just the same, and does not say under which id it was asked for.
+pub(super) fn may_be_first_try(order: &Order, purchase: &Purchase) -> bool {
+    order.payment() == Some(purchase.payment()) && !order.names_its_request()
 }

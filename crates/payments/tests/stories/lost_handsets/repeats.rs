@@ -4,7 +4,7 @@ use harrow_base::RequestId;
 use harrow_base::disk::Disk;
 use harrow_ledger::papers::{Deed, Mark, Order, SaleNumber, Stamp};
 use harrow_payments::wallet::Outcome::{self, Completed, Released};
-use harrow_payments::wallet::{Novelty, PaidFor, PayError, Purchase, Terms};
+use harrow_payments::wallet::{Novelty, PaidFor, PayError, Purchase, Terms, Waiting};
 use itertools::iproduct;
 
 use crate::closing_the_books::{WEEK_S, trade};
@@ -418,4 +418,44 @@ fn a_released_refunds_repeat_is_answered_though_the_taking_has_been_refunded_sin
     send(&mut exchange, ID, refund(600));
     exchange.settle();
     assert_eq!((listed(&mut exchange, ID), exchange.balance(BEN)), (Some(Released), 0));
+}
+
+/// The first try bore no id, as none of 0.4.0's did. So nothing says whether the two are one payment.
+#[test]
+fn a_released_repeat_is_not_said_to_be_unpaid_if_an_order_with_no_id_looks_like_it() {
+    let first_try = |exchange: &mut Exchange| _ = exchange.pay(ANN, CAT, 100);
+    after_each_loss(first_try, |exchange| {
+        pay_cat(exchange, ID, 100);
+        exchange.wait_s(3600);
+        assert_eq!(exchange.held_on(handset(ANN)), [ID]);
+        exchange.release(ANN, ID);
+        exchange.settle();
+        let repeat = exchange.payments(ANN).into_iter().find(|it| it.request == ID).unwrap();
+        assert_eq!((repeat.outcome, repeat.waiting), (None, Some(Waiting::Lapsed)));
+        assert_eq!(exchange.balance(CAT), 100);
+    });
+}
+
+#[test]
+fn nor_if_it_is_released_before_it_is_held() {
+    let first_try = |exchange: &mut Exchange| _ = exchange.pay(ANN, CAT, 100);
+    after_each_loss(first_try, |exchange| {
+        pay_cat(exchange, ID, 100);
+        exchange.release(ANN, ID);
+        exchange.settle();
+        let repeat = exchange.payments(ANN).into_iter().find(|it| it.request == ID).unwrap();
+        assert_eq!((repeat.outcome, repeat.waiting), (None, Some(Waiting::Lapsed)));
+    });
+}
+
+#[test]
+fn but_one_of_another_sum_has_an_outcome() {
+    let first_try = |exchange: &mut Exchange| _ = exchange.pay(ANN, CAT, 99);
+    after_each_loss(first_try, |exchange| {
+        pay_cat(exchange, ID, 100);
+        exchange.release(ANN, ID);
+        exchange.settle();
+        let ends = [(Some(Released), 99), (Some(Completed), 199)];
+        assert!(ends.contains(&(listed(exchange, ID), exchange.balance(CAT))));
+    });
 }
