@@ -69,6 +69,8 @@ By a model that wrote none of them.
 ## What failed
 - A text that was written during a takeover at first took whichever tenure followed. Of 3,000 random plays on the real ledger (`crates/sim/tests/old_disks.rs`), seven stored such a text behind a later one:
   an image from before the takeover came back after a third handset had written. Such a text now has no tenure once its handset has restarted, and is held if its reader has heard another replacement.
+  That still left a replacement that was lost while on, and never restarted: on real processes it took over from its successor, and its text came last. Its texts now also lose their claim to the next tenure when it passes another's takeover.
+  Giving no such text a tenure would have been simpler, but a member who takes an account back would then confirm every text twice.
   Four more plays lost a text through a fault in the simulated member, who took a text for unsendable because the post had yet to hear of the take-back.
 - The highest tenure was at first kept only in the reader's record. Random plays with ruined pages then stored an old text behind a later one. Each stored text now has its tenure, and salvage rebuilds the record.
 - Sent texts were at first sorted by their block and their rank in it. Two backups with one block's name then interleaved. The list is now built once, when the backup is added.

@@ -272,6 +272,27 @@ fn a_text_from_before_a_takeover_and_a_restart_is_held_if_its_reader_has_heard_a
     }
 }
 
+/// She set this handset up out of reach, wrote on it, and lost it. It was still on when another had replaced it.
+#[test]
+fn so_is_one_from_before_the_handset_learned_of_that_replacement_and_a_later_text_is_not() {
+    for (mut valley, is_later) in valleys().into_iter().chain(valleys()).zip([false, true, true, false]) {
+        valley.answers_for_members = false;
+        valley.go_blank(ANN);
+        send(&mut valley, "Not at noon");
+        valley.go_blank(ANN);
+        valley.set_tenancy(ANN, Tenancy::TakingOver);
+        is_later.then(|| valley.pass_takeover(ANN));
+        valley.write(ANN, BOB, "Meet at noon");
+        (!is_later).then(|| valley.pass_takeover(ANN));
+        valley.take_over(ANN);
+        valley.run(HOUR);
+        assert_eq!(valley.post(ANN).outbox()[0].held, !is_later);
+        assert_eq!(valley.inbox(BOB).len(), 1 + usize::from(is_later));
+        valley.confirm(ANN, RequestId(1));
+        assert_eq!(shown(&mut valley), ["Not at noon", "Meet at noon"]);
+    }
+}
+
 #[test]
 fn a_text_that_is_written_on_an_old_image_arrives_once_it_is_confirmed_and_an_older_one_does_not() {
     for (mut valley, restarts) in valleys().into_iter().chain(valleys()).zip([false, true, true, false]) {

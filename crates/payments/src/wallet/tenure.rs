@@ -15,6 +15,11 @@ impl Wallet {
         self.purses.iter().filter(|purse| purse.payer.has_stood_down()).map(|purse| purse.member)
     }
 
+    /// The members of whose accounts it has passed another handset's takeover, since this was last asked.
+    pub fn take_other_takeovers(&mut self) -> impl Iterator<Item = MemberId> {
+        self.purses.iter_mut().filter_map(|purse| purse.payer.take_other_takeover().then_some(purse.member))
+    }
+
     /// The member wants this handset to hold the account again. Its held payments stay held.
     pub fn take_back(&mut self, turn: &mut Turn, member: MemberId) {
         self.with_purse(turn, member, |purse, turn| purse.payer.take_back(&mut turn.context()));

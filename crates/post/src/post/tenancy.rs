@@ -31,6 +31,16 @@ impl Post {
         self.handle_timeout(now);
     }
 
+    /// The handset has learned of another's takeover. That one may have written later than any text which has no tenure
+    /// yet, so those get none.
+    pub fn handle_other_takeover(&mut self, now: Time, member: MemberId) {
+        for (_, conversation) in self.conversations.iter_mut().filter(|(pair, _)| pair.own == member) {
+            if conversation.outgoing.close_untenured() {
+                conversation.outgoing.begin_life(now, Life::draw(&mut self.dice), &mut self.effects);
+            }
+        }
+    }
+
     /// The texts that wait to be confirmed, each conversation's in order.
     pub fn held(&self) -> impl Iterator<Item = RequestId> {
         self.has_held

@@ -287,6 +287,10 @@ impl Valley {
         self.act(handset_of(member), |post, now| post.handle_tenancy(now, |_| tenancy));
     }
 
+    pub fn pass_takeover(&mut self, member: MemberId) {
+        self.act(handset_of(member), |post, now| post.handle_other_takeover(now, member));
+    }
+
     /// The witnesses certify a takeover by this handset.
     pub fn take_over(&mut self, member: MemberId) {
         let index = handset_of(member);

@@ -70,7 +70,7 @@ impl Payer {
         if gap >= Gap::Lost {
             self.leases.note_unseen(cx.writes);
             self.hold_doubtful(cx, Elsewhere::Unknown);
-            self.retitle(cx, |title| title.after(Passed::Takeover));
+            self.note_passed(cx, Passed::Takeover);
         }
         for (&order, date) in page.orders.iter().zip(dates) {
             self.skip_to(cx, order.seq, &mut news);

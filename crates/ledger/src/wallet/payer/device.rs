@@ -12,7 +12,7 @@ use harrow_charter::{MemberId, Tenancy};
 
 use super::Payer;
 use super::holding::Elsewhere;
-use crate::wallet::{Context, Title};
+use crate::wallet::{Context, Passed, Title};
 
 pub(in crate::wallet) const TITLES: Table<MemberId, Title> = Table::new(0x2e);
 /// The members who [owe a void](Payer::owe_void).
@@ -38,6 +38,8 @@ pub(super) struct Device {
     is_retired: bool,
     title: Title,
     owes_void: bool,
+    /// Until [the post is told](Payer::take_other_takeover).
+    has_passed_takeover: bool,
 }
 
 pub(in crate::wallet) fn load_title(member: MemberId, disk: &Disk) -> Result<Title, Damaged> {
@@ -58,7 +60,7 @@ pub(in crate::wallet) fn choose(
 impl Device {
     pub fn load(member: MemberId, disk: &Disk, title: Title, state: DeviceState) -> Result<Self, Damaged> {
         let owes_void = VOIDS_OWED.load::<BTreeMap<_, _>>(disk)?.contains_key(&member);
-        let mut device = Self { state, is_retired: false, title, owes_void };
+        let mut device = Self { state, is_retired: false, title, owes_void, has_passed_takeover: false };
         if title.tenancy() == Tenancy::TakingOver {
             device.fall_behind();
         }
@@ -156,6 +158,17 @@ impl Payer {
         let moves = cx.charter.moves(self.member);
         self.device.is_retired = moves > 0 && self.secret.enrol().key != *cx.charter.member(self.member).key;
         self.retitle(cx, |title| title.under_key(moves as u32));
+    }
+
+    pub(super) fn note_passed(&mut self, cx: &mut Context, passed: Passed) {
+        self.device.has_passed_takeover |= passed == Passed::Takeover;
+        self.retitle(cx, |title| title.after(passed));
+    }
+
+    /// Whether it has passed another handset's takeover since this was last asked. What the member wrote here until then may
+    /// be older than what they wrote there.
+    pub fn take_other_takeover(&mut self) -> bool {
+        core::mem::take(&mut self.device.has_passed_takeover)
     }
 
     /// The only way in which the title changes.

@@ -56,6 +56,17 @@ fn stood_down() -> (Exchange, (Paused, Disk)) {
 }
 
 #[test]
+fn a_replacement_says_once_that_it_has_passed_an_earlier_ones_takeover() {
+    let mut exchange = Exchange::in_use();
+    let passed =
+        |exchange: &mut Exchange| exchange.with_wallet(ANN, |it, _| it.take_other_takeovers().count());
+    for expected in [0, 1] {
+        exchange.settle_from(ANN, Disk::new());
+        assert_eq!([passed(&mut exchange), passed(&mut exchange)], [expected, 0]);
+    }
+}
+
+#[test]
 fn a_replacement_takes_over_within_minutes_though_it_never_pays_and_is_frozen() {
     let mut exchange = stewards_word::exchange();
     exchange.pay(ANN, BEN, 5);
