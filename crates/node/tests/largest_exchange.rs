@@ -252,7 +252,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         },
         Message::Page { ward, name: batch, page: 2000, bytes: vec![255; PAGE_BYTES] },
         Message::Show { record: Record::Voucher(voucher) },
-        Message::Want { ward, of: seats, first: seats, want: Want::Account(payer, seq, batch) },
+        Message::Want { ward, of: seats, first: seats, want: Want::Account(payer, seq, vec![(ward, total)]) },
         Message::Compare {
             ward,
             closed: Some(batch),

@@ -67,6 +67,8 @@ impl Shown {
         }
         let worth =
             |takings: &[&Held]| takings.iter().map(|held| i128::from(held.taking.amount)).sum::<i128>();
+        // A certificate of several frames costs more than a voucher.
+        unshown.retain(|bytes, _| goal.is_some() || 2 * bytes.len() < 3 * turn.carrier.piece_bytes());
         let by_certificate =
             unshown.iter().max_by_key(|(_, takings)| worth(takings)).and_then(|(bytes, takings)| {
                 let certificate = Certificate::from_stored(bytes, turn.charter).ok()?;
@@ -109,15 +111,6 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    /// Whether the ward would have to be shown more, to prove takings of `needed`.
-    pub fn falls_short(&self, till: &Till, home: WardId, needed: i128) -> bool {
-        let known = |(index, drawer): (usize, &Drawer)| match WardId::at(index) {
-            ward if ward == home => drawer.at_least(),
-            ward => self.shown.get(&ward).map_or(0, Shown::total).max(drawer.proven),
-        };
-        till.drawers.iter().enumerate().map(known).sum::<i128>() < needed
-    }
-
     /// Shows the ward enough to prove takings of `needed`. If that takes vouchers which the till does
     /// not have, asks for them and returns false.
     pub fn prove(&mut self, turn: &mut Turn, till: &mut Till, home: WardId, needed: i128) -> bool {
@@ -156,10 +149,7 @@ impl Evidence {
         self.has_more &= certificates > CERTIFICATES_MAX;
         if !is_whole {
             // The wards that can prove most come first, and as many are asked as it takes.
-            let unproven = |ward: WardId| till.drawers[ward.index()].at_least() - self.shown[&ward].total();
-            let mut unproven =
-                Vec::from_iter(others().map(|ward| (unproven(ward), ward)).filter(|it| it.0 > 0));
-            unproven.sort();
+            let mut unproven = self.unproven(till);
             let (mut lacking, mut is_vain) = (needed - total(&self.shown), false);
             while let Some((gain, ward)) = unproven.pop().filter(|_| lacking > 0) {
                 let tries = self.vouchers.want(turn.now, ward, self.shown[&ward].total());
@@ -185,7 +175,29 @@ impl Evidence {
                 Proof::Base => self.show_base(turn, home, &till.drawers[ward.index()]),
             }
         }
+        if is_whole && turn.carrier.is_in_crowd() && !turn.is_queueing() {
+            self.top_up(turn.now, till, total(&self.shown) - needed);
+        }
         is_whole
+    }
+
+    /// A stall that is spending its takings will go on. It has only so much `spare` that its ward knows of.
+    fn top_up(&mut self, now: Time, till: &Till, spare: i128) {
+        let takings = till.drawers.iter().flat_map(|drawer| drawer.held.values());
+        let (count, sum) = takings.fold((0, 0), |(count, sum), it| (count + 1, sum + i128::from(it.taking.amount)));
+        let mean = sum / i128::max(count, 1);
+        if let Some((gain, ward)) = self.unproven(till).pop()
+            && spare < mean
+            && gain >= mean * TOP_UP_TAKINGS
+        {
+            self.vouchers.want(now, ward, self.shown[&ward].total());
+        }
+    }
+
+    /// What each other ward's voucher could add, least first.
+    fn unproven(&self, till: &Till) -> Vec<(i128, WardId)> {
+        let gains = self.shown.iter().map(|(&ward, it)| (till.drawers[ward.index()].at_least() - it.total(), ward));
+        Vec::from_iter(BTreeSet::from_iter(gains.filter(|&(gain, _)| gain > 0)))
     }
 
     /// Whoever fetched the voucher has shown it to the member's ward. Says whether it proves more than was known.

@@ -297,26 +297,18 @@ fn airtime_that_a_rush_has_spent_lengthens_the_interval_less() {
 
 /// The vendor's ward has not seen Ann's payment, without which the vendor cannot afford this one.
 #[test]
-fn a_payment_that_needs_evidence_waits_for_the_end_of_a_rush_but_not_for_ever() {
-    let wait = |rush_s| {
-        let mut exchange = market(0.0);
-        exchange.pay(ANN, VENDOR, 900);
-        exchange.wait_s(200);
-        (1..12).for_each(|orders| announce(&mut exchange, ANN, 30 + orders));
-        exchange.wait_s(1);
-        let request = exchange.pay(VENDOR, CAT, 800);
-        let is_done = |&second: &u64| {
-            if second < rush_s && second.is_multiple_of(10) {
-                announce(&mut exchange, ANN, 40);
-            }
-            exchange.wait_s(1);
-            exchange.outcome(request) == Some(Completed)
-        };
-        (0..3600).find(is_done).expect("it is paid")
-    };
-    let (behind_short_rush, behind_endless_rush) = (wait(200), wait(3600));
-    assert!((200..behind_endless_rush).contains(&behind_short_rush), "{behind_short_rush}");
-    assert!(behind_endless_rush < 900, "{behind_endless_rush}");
+fn a_payment_that_needs_evidence_does_not_wait_for_the_end_of_a_rush() {
+    let mut exchange = market(0.0);
+    exchange.pay(ANN, VENDOR, 900);
+    exchange.wait_s(200);
+    (1..12).for_each(|orders| announce(&mut exchange, ANN, 30 + orders));
+    exchange.wait_s(1);
+    exchange.pay(VENDOR, CAT, 800);
+    for _ in 0..15 {
+        announce(&mut exchange, ANN, 40);
+        exchange.wait_s(10);
+    }
+    assert_eq!(exchange.takings(CAT).len(), 1);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use harrow_charter::Address;
 use harrow_ledger::audit::certificates;
-use harrow_ledger::papers::{Reference, Seats};
+use harrow_ledger::papers::Seats;
 use harrow_payments::message::{Message, Want};
 
 use crate::exchange::*;
@@ -20,7 +20,7 @@ fn answerers(deaf: Option<Address>) -> Vec<Address> {
 
     exchange.said.clear();
     exchange.lose(move |_, to, message| Some(to) == deaf && matches!(message, Message::Want { .. }));
-    let (ward, want) = (exchange.charter.member(ANN).ward, Want::Account(ANN, 0, Reference([0; 3])));
+    let (ward, want) = (exchange.charter.member(ANN).ward, Want::Account(ANN, 0, Vec::new()));
     exchange.say(
         asker,
         Address::Nearby,

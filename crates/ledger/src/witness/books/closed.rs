@@ -40,7 +40,6 @@ impl Books {
             accounts: totals.accounts.clone(),
             takings: totals.paid.iter().map(|(&payee, &total)| ((payee, ward), total)).collect(),
             credits,
-            latest_takings: BTreeMap::new(),
             closed,
         }
     }
@@ -117,9 +116,9 @@ impl Books {
     /// Works the accounts out again from the checkpoint and the log.
     pub(super) fn replay(&mut self) {
         let fresh = Self::carried_forward(self.ward, self.closed.take(), core::mem::take(&mut self.credits));
-        let Self { archive, retention, log, latest_takings, .. } = core::mem::replace(self, fresh);
+        let Self { archive, retention, log, .. } = core::mem::replace(self, fresh);
         self.archive = archive;
         log.into_iter().for_each(|(key, record)| self.apply(key, record));
-        (self.retention, self.latest_takings) = (retention, latest_takings);
+        self.retention = retention;
     }
 }

@@ -105,12 +105,44 @@ impl Books {
 
     /// All that a member of this ward is proven to have been paid.
     pub fn proven_takings(&self, member: MemberId) -> i128 {
+        self.proven_by_ward(member).values().sum()
+    }
+
+    /// The same by paying ward. A paper's figure counts the same payments as the certificates do, so the two are never added.
+    pub fn proven_by_ward(&self, member: MemberId) -> BTreeMap<WardId, i128> {
         let wards = (member, WardId(0))..=(member, WardId(u16::MAX));
-        let certified = self.takings.range(wards.clone()).map(|(_, it)| it.sum);
-        let beyond = |(source, credit): (_, &Credit)| {
-            (credit.floor - self.takings.get(source).map_or(0, |it| it.sum)).max(0)
+        let mut proven = BTreeMap::from_iter(self.credits.range(wards.clone()).map(|(source, it)| (source.1, it.floor)));
+        for (&(_, ward), certified) in self.takings.range(wards) {
+            proven.insert(ward, certified.sum.max(proven.get(&ward).copied().unwrap_or(0)));
+        }
+        proven
+    }
+
+    /// The records that a peer most likely lacks, if it has proof of only `theirs` of this ward's payments to the member: one
+    /// that makes up the difference, or else the latest certificates.
+    pub fn proofs_beyond(&self, member: MemberId, ward: WardId, theirs: i128) -> Vec<&Record> {
+        let ours = self.proven_by_ward(member).remove(&ward).unwrap_or(0);
+        let paid = |record: &Record| match record {
+            Record::Certificate(it) if it.batch.ward == ward => {
+                let credits = it.certified().filter_map(|(_, order)| order.credit());
+                credits.filter(|(payee, _)| *payee == member).map(|(_, total)| total.sum).sum()
+            }
+            _ => 0,
         };
-        certified.chain(self.credits.range(wards).map(beyond)).sum()
+        let states_all = |record: &Record| {
+            figures_of(record).is_some_and(|(from, lines)| {
+                from == ward && lines.iter().any(|(payee, line)| (*payee, line.floor) == (member, ours))
+            })
+        };
+        let (latest, mut lacking) = (self.log.values().rev().take_while(|_| theirs < ours), ours - theirs);
+        if let Some(record) = latest.clone().find(|it| states_all(it) || paid(it) == lacking) {
+            return Vec::from([record]);
+        }
+        let is_lacked = |it: &&Record| {
+            lacking -= paid(it);
+            lacking + paid(it) > 0
+        };
+        latest.filter(|it| paid(it) > 0).take_while(is_lacked).collect()
     }
 
     /// What a ward has paid a member: by the certificates if it is this ward, and otherwise by its running totals.

@@ -9,7 +9,6 @@ mod gaps;
 mod retention;
 
 use alloc::collections::BTreeMap;
-use alloc::vec::Vec;
 use core::ops::Bound;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
@@ -29,9 +28,6 @@ use crate::rules::{Round, Seq, Standing};
 
 pub const LOG: Table<(WardId, RecordKey), Record> = Table::new(0x10);
 
-/// How many of a member's latest takings can be found again for a peer that is short of them.
-const TAKINGS_REMEMBERED: usize = 3;
-
 pub struct Books {
     ward: WardId,
     /// The latest checkpoint. The log may still hold records that it counts.
@@ -49,7 +45,6 @@ pub struct Books {
     /// What each ward has paid each member, by the certificates that have been entered.
     takings: BTreeMap<(MemberId, WardId), Total>,
     credits: credits::Credits,
-    latest_takings: BTreeMap<MemberId, Vec<RecordKey>>,
 }
 
 impl Books {
@@ -103,12 +98,7 @@ impl Books {
                     }
                 }
             }
-            Record::Voucher(it) => {
-                it.body.lines.iter().for_each(|&(member, _)| self.remember_taking(member, key))
-            }
-            Record::Totals(it) => {
-                it.body.lines.iter().for_each(|&(member, _)| self.remember_taking(member, key))
-            }
+            Record::Voucher(_) | Record::Totals(_) => {}
             Record::Bypass(bypass) => self.bypass(bypass, key),
         }
         self.log.insert(key, record);
@@ -127,7 +117,6 @@ impl Books {
         }
         if let Some((payee, total)) = order.credit() {
             *self.takings.entry((payee, payers_ward)).or_default() += total;
-            self.remember_taking(payee, key);
         }
         if self.bypassed.remove(&(order.payer, order.seq)).is_some() {
             self.recount(order.payer);
@@ -154,13 +143,6 @@ impl Books {
                 return;
             }
         }
-    }
-
-    fn remember_taking(&mut self, member: MemberId, key: RecordKey) {
-        let latest = self.latest_takings.entry(member).or_default();
-        latest.retain(|known| *known != key);
-        latest.insert(0, key);
-        latest.truncate(TAKINGS_REMEMBERED);
     }
 
     pub fn account(&self, member: MemberId) -> AccountState {
@@ -220,10 +202,6 @@ impl Books {
         let next = self.account(payer).next;
         let claim = self.claim(payer, next).filter(|_| seq <= next).map(|(_, key)| *key);
         bypass.into_iter().chain(settled).chain(claim).take_while(move |_| is_open)
-    }
-
-    pub fn latest_takings(&self, member: MemberId) -> impl Iterator<Item = RecordKey> {
-        self.latest_takings.get(&member).into_iter().flatten().copied()
     }
 
     pub fn accounts(&self) -> impl Iterator<Item = MemberId> {

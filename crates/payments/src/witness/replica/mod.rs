@@ -148,12 +148,8 @@ impl Replica {
     }
 
     pub fn want_account(&self, payer: MemberId) -> Want {
-        let mut latest = self.core.books().latest_takings(payer).map(|key| key.hash[0]);
-        Want::Account(
-            payer,
-            self.core.books().account(payer).next,
-            Reference(core::array::from_fn(|_| latest.next().unwrap_or(0))),
-        )
+        let books = self.core.books();
+        Want::Account(payer, books.account(payer).next, books.proven_by_ward(payer).into_iter().collect())
     }
 
     pub fn tell_checkpoint(&self, turn: &mut Turn, peer: Seat) {

@@ -5,17 +5,19 @@ use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{Address, MemberId, SEATS, Urgency};
+use harrow_charter::{Address, MemberId, SEATS, Urgency, WardId};
 
 use super::Votes;
 use super::guests::SLOT;
 use crate::message::{Message, Spare, Want};
-use crate::papers::{Record, Reference, Seat, Seats};
+use crate::papers::{Record, Seat, Seats};
 use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::witness::replica::Replica;
 
 const OWED_MAX: usize = 16;
+/// Proofs of takings in one answer.
+const PROOFS_MAX: usize = 4;
 /// The time that the first to answer has. It may have to wait for the common channel.
 const FIRSTS_SLOTS: u32 = 2;
 
@@ -55,7 +57,7 @@ impl Votes {
         want: Want,
     ) {
         self.guests.hear_want(turn.now, peer);
-        self.hearsay.hear_want(turn, want);
+        self.hearsay.hear_want(turn, want.clone());
         if !asked.contains(me.seat) {
             return;
         }
@@ -96,7 +98,7 @@ impl Votes {
             Some(Message::Seal { ward: me.ward, batch, tally: tally.clone(), spare })
         };
         match want {
-            Want::Account(payer, next, held) => account_answers(me, payer, next, held),
+            Want::Account(payer, next, proven) => account_answers(me, payer, next, &proven),
             Want::Word => Vec::from_iter(me.is_awake().then_some(Message::Awake { ward: me.ward })),
             Want::Seal(batch) => Vec::from_iter(seal(batch)),
             Want::Batch(batch, held) => {
@@ -114,11 +116,12 @@ impl Votes {
     }
 }
 
-fn account_answers(me: &Replica, payer: MemberId, next: Seq, held: Reference) -> Vec<Message> {
-    let mut keys: BTreeSet<_> = me.core.books().settling(payer, next).take(2).collect();
-    if next >= me.core.books().account(payer).next {
-        keys.extend(me.core.books().latest_takings(payer).filter(|key| !held.0.contains(&key.hash[0])));
-    }
-    let records = keys.iter().filter_map(|key| me.core.books().record(key));
+fn account_answers(me: &Replica, payer: MemberId, next: Seq, proven: &[(WardId, i128)]) -> Vec<Message> {
+    let books = me.core.books();
+    let settling = BTreeSet::from_iter(books.settling(payer, next).take(2));
+    let theirs = |ward| proven.iter().find(|it| it.0 == ward).map_or(0, |it| it.1);
+    let wards = books.proven_by_ward(payer).into_keys().filter(|_| next >= books.account(payer).next);
+    let proofs = wards.flat_map(|ward| books.proofs_beyond(payer, ward, theirs(ward))).take(PROOFS_MAX);
+    let records = settling.iter().filter_map(|key| books.record(key)).chain(proofs);
     records.map(|record| Message::Show { record: record.clone() }).collect()
 }

@@ -1,0 +1,67 @@
+//! What it costs to show a ward its member's takings, and how long a payment waits for that.
+
+use harrow_charter::Address;
+use harrow_ledger::papers::{Record, Seats};
+use harrow_payments::message::{Message, Request, Want};
+use harrow_payments::wallet::Outcome::Completed;
+
+use crate::exchange::*;
+use crate::kinds::*;
+use crate::market::{market, pay_in_turn};
+
+fn asks_voucher(message: &Message) -> bool {
+    matches!(message, Message::Ask { request: Request::Voucher(_), .. })
+}
+
+/// Eight takings of 100, each in a certificate of its own. The stall spends the first.
+fn stall_that_has_begun_to_spend(mut exchange: Exchange) -> Exchange {
+    pay_in_turn(&mut exchange, &[ANN, BEN, CAT, DAN].repeat(2), 200);
+    let request = exchange.pay(VENDOR, CAT, 90);
+    exchange.wait_s(300);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange
+}
+
+#[test]
+fn a_stall_that_spends_its_takings_has_the_next_proven_before_it_needs_them() {
+    let mut exchange = stall_that_has_begun_to_spend(market(0.0));
+    exchange.said.clear();
+    let request = exchange.pay(VENDOR, DAN, 700);
+    exchange.wait_s(300);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    assert!(!exchange.said.iter().any(|(.., it)| asks_voucher(it) || shows_voucher(it)));
+}
+
+#[test]
+fn it_fetches_nothing_ahead_of_need_away_from_a_market_or_among_queueing_relays() {
+    for exchange in [Exchange::new(), market(0.9)] {
+        assert!(!stall_that_has_begun_to_spend(exchange).said.iter().any(|(.., it)| asks_voucher(it)));
+    }
+}
+
+/// The seat has missed the second of five showings.
+#[test]
+fn a_seat_that_finds_no_funds_is_sent_just_the_proof_that_it_lacks() {
+    let mut exchange = Exchange::new();
+    let (ward, [.., asker]) = (exchange.charter.member(VENDOR).ward, exchange.witnesses(VENDOR));
+    for amount in [100, 110, 120, 130, 140] {
+        exchange.lose(move |_, to, _| to == asker && amount == 110);
+        exchange.pay(ANN, VENDOR, amount);
+        exchange.wait_s(10);
+        let certificate = exchange.wallet(ANN).last_certificates().next().unwrap().clone();
+        let show = Message::Show { record: Record::Certificate(certificate) };
+        exchange.say(handset(VENDOR), Address::Ward(ward), show);
+        exchange.wait_s(0);
+    }
+    exchange.heal();
+    exchange.said.clear();
+    let want = Want::Account(VENDOR, 0, vec![(exchange.charter.member(ANN).ward, 490)]);
+    let (of, first) = (Seats::default().others(), Seats::default());
+    exchange.say(asker, Address::Nearby, Message::Want { ward, of, first, want });
+    exchange.wait_s(10);
+    let shown = exchange.said.iter().filter_map(|(.., it)| match it {
+        Message::Show { record: Record::Certificate(it) } => Some(it.batch.orders[0].amount()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(shown), [110]);
+}
