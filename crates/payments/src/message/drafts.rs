@@ -29,8 +29,10 @@ pub enum Request {
     Page((Reference, u32)),
     /// To the member's own ward: add this to the later certificates that you have been shown. It has no answer.
     Credit(BasePage),
+    /// From a witness of this other ward: you may lack some of our totals. The answer is `Totals`.
+    Poll(WardId),
 }
-wire_variants!(Request { 0 Check, 1 Voucher, 2 Reissue, 3 Totals, 4 Listing, 5 BroughtForward, 6 Page, 7 Credit });
+wire_variants!(Request { 0 Check, 1 Voucher, 2 Reissue, 3 Totals, 4 Listing, 5 BroughtForward, 6 Page, 7 Credit, 8 Poll });
 
 /// What another ward has brought forward for a member, with one page of its cut.
 #[derive(Clone, Debug, PartialEq, Eq)]

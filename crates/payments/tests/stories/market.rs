@@ -183,8 +183,10 @@ fn batches_save_airtime_for_a_rush_only_until_the_market_ebbs() {
 }
 
 /// Ann's batch is lost three times. How long she then waits before sending it again.
-fn wait_for_lost_batch(later_payers: &[MemberId]) -> Duration {
+fn wait_for_lost_batch(later_payers: &[MemberId], luck: u64) -> Duration {
     let mut exchange = market(0.0);
+    // Each turn draws on the story's dice.
+    (0..luck).for_each(|_| exchange.say(STRANGER, handset(DAN), Message::Missed { payer: DAN, seq: 9 }));
     // With less, the later batch's seal would also lengthen the interval.
     exchange.reserve = Duration::from_secs(14);
     exchange.lose(|from, _, message| {
@@ -199,7 +201,8 @@ fn wait_for_lost_batch(later_payers: &[MemberId]) -> Duration {
 
 #[test]
 fn an_aggregator_stops_backing_off_once_the_ward_has_answered_another() {
-    let (alone, overtaken) = (wait_for_lost_batch(&[]), wait_for_lost_batch(&[BEN]));
+    let mean = |payers| (0..8).map(|luck| wait_for_lost_batch(payers, luck)).sum::<Duration>() / 8;
+    let (alone, overtaken) = (mean(&[]), mean(&[BEN]));
     assert!(overtaken + Duration::from_secs(8) < alone, "{alone:?}, {overtaken:?}");
 }
 

@@ -145,3 +145,35 @@ fn an_urgent_check_as_the_market_opens_starts_no_refresh_for_twenty_minutes() {
     exchange.wait_s(3600);
     assert_eq!(exchange.outcome(request), Some(Outcome::Refused));
 }
+
+fn is_between_wards(message: &Message) -> bool {
+    matches!(message, Message::Ask { request: Request::Totals(_) | Request::Poll(_), .. })
+        || shows_totals(message)
+}
+
+/// So what a ward's polls cost goes by its trade, and not by the number of wards.
+#[test]
+fn wards_that_have_not_traded_since_their_totals_agreed_say_nothing_to_each_other() {
+    let mut exchange = after_a_payment();
+    exchange.wait_s(6 * 3600);
+    assert!(exchange.said.iter().any(|(.., it)| shows_totals(it)));
+    exchange.said.clear();
+    exchange.wait_s(2 * 86_400);
+    assert!(!exchange.said.iter().any(|(.., it)| is_between_wards(it)));
+
+    exchange.pay(ANN, VENDOR, 20);
+    exchange.wait_s(2 * 3600);
+    assert!(exchange.said.iter().any(|(.., it)| shows_totals(it)));
+}
+
+/// Each seat has an hour at which its upkeep no longer waits for idle relays, and some fall within any market.
+#[test]
+fn totals_wait_for_the_end_of_market_day_but_not_for_ever() {
+    let mut exchange = Exchange::with_neighbours(150);
+    exchange.is_market_day = true;
+    exchange.pay(ANN, VENDOR, 20);
+    exchange.wait_s(20 * 3600);
+    assert!(!exchange.said.iter().any(|(.., it)| is_between_wards(it)));
+    exchange.wait_s(10 * 3600);
+    assert!(exchange.said.iter().any(|(.., it)| shows_totals(it)));
+}

@@ -9,8 +9,8 @@ use harrow_charter::{Address, SEATS, Urgency};
 
 use super::AntiEntropy;
 use super::listing::list_payments;
-use crate::message::{AskTotals, Asker, Draft, Message, Request, Route, Try};
-use crate::papers::{Endorsed, Manifest, OpenPayments, Record, Reference, Seat, Seats, Wire, page_of};
+use crate::message::{Asker, Draft, Message, Request, Route, Try};
+use crate::papers::{Endorsed, Manifest, Record, Reference, Seat, Seats, Wire, page_of};
 use crate::parameters::checkpoints::UNANIMOUS_TRIES;
 use crate::parameters::drafts::{DUPLICATE_WINDOW, REDRAFTS_MAX, REMEMBERED_MAX};
 use crate::turn::Turn;
@@ -74,18 +74,10 @@ impl AntiEntropy {
                 give_page_of_cut(turn, me, from, name, page);
                 None
             }
-            Request::Totals(_) | Request::Credit(_) => None,
+            Request::Totals(_) | Request::Credit(_) | Request::Poll(_) => None,
         };
         draft.into_iter().for_each(|draft| self.begin_draft(turn, me, draft, route));
         Vec::new()
-    }
-
-    /// From a seat of another ward.
-    pub fn hear_ask_totals(&mut self, turn: &mut Turn, me: &mut Replica, ask: AskTotals, route: Route) {
-        if let Some(totals) = me.core.draft_totals((ask.to, ask.held, ask.page), ask.challenge, turn.charter)
-        {
-            self.begin_draft(turn, me, Draft::Totals((totals, OpenPayments::default())), route);
-        }
     }
 
     pub(super) fn begin_draft(&mut self, turn: &mut Turn, me: &mut Replica, draft: Draft, route: Route) {

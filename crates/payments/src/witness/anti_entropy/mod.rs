@@ -127,6 +127,7 @@ impl AntiEntropy {
             Message::Ask { request: Request::Page((name, page)), .. } => {
                 give_page(turn, me, peer, name, page)
             }
+            Message::Ask { request: Request::Totals(ask), .. } => _ = self.totals.note_held(turn.now, ask),
             Message::Page { name, page, bytes, .. } => self.hear_page(turn, me, peer, name, page, &bytes),
             Message::Compare { closed, question, .. } => {
                 self.catch_up.answer_compare(turn, me, peer, closed, &question)

@@ -117,15 +117,16 @@ impl Replica {
     }
 
     /// Whether what fell due at this time is to wait for idle relays. Some are never idle, so each seat has a time of day
-    /// at which it goes ahead all the same.
+    /// at which it goes ahead all the same, or else as the market ends. Anyone can claim a market, so that waits a day at most.
     pub fn defers_upkeep(&self, turn: &Turn, due: Time) -> bool {
         let day =
             |at| (turn.carrier.date(at) + DAY * self.seat as u32 / SEATS as u32).as_secs() / DAY.as_secs();
-        self.is_busy_for_upkeep(turn) && day(due) == day(turn.now)
+        let is_market_on = self.is_market_on(turn.now) || turn.carrier.is_market_day();
+        self.is_busy_for_upkeep(turn) && (day(due) == day(turn.now) || is_market_on && turn.now.since(due) < DAY)
     }
 
     pub fn is_busy_for_upkeep(&self, turn: &Turn) -> bool {
-        !turn.are_relays_idle() || turn.is_any_jam_on() || self.is_market_on(turn.now)
+        turn.is_too_busy_for_check(false) || self.is_market_on(turn.now)
     }
 
     /// Said to all, with no ack, where the peer will most likely hear it.
