@@ -14,7 +14,7 @@ use super::drawer::Drawer;
 use super::till::Till;
 use super::vouchers::Vouchers;
 use crate::message::{BasePage, Message};
-use crate::papers::{Certificate, Cut, Endorsed, Record, Stamp, Voucher};
+use crate::papers::{Certificate, Cut, Endorsed, Record, Stamp, Voucher, Wire};
 use crate::parameters::evidence::*;
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -67,17 +67,20 @@ impl Shown {
         }
         let worth =
             |takings: &[&Held]| takings.iter().map(|held| i128::from(held.taking.amount)).sum::<i128>();
-        // A certificate of several frames costs more than a voucher.
-        unshown.retain(|bytes, _| goal.is_some() || 2 * bytes.len() < 3 * turn.carrier.piece_bytes());
-        let by_certificate =
-            unshown.iter().max_by_key(|(_, takings)| worth(takings)).and_then(|(bytes, takings)| {
-                let certificate = Certificate::from_stored(bytes, turn.charter).ok()?;
-                let (mut after, stamp) = (self.clone(), certificate.batch.stamp);
-                after.payments.extend(takings.iter().map(|held| (held.taking.payer, held.taking.seq)));
-                after.oldest = Some(after.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
-                after.certified += worth(takings);
-                Some((after, Proof::Certificate(certificate)))
-            });
+        let mut richest = Vec::from_iter(&unshown);
+        richest.sort_by_key(|(_, takings)| worth(takings));
+        let by_certificate = richest.into_iter().rev().find_map(|(bytes, takings)| {
+            // One of several frames costs more than a voucher.
+            let is_cheap = |it: &Certificate| it.to_bytes(turn.charter).len() <= turn.carrier.piece_bytes();
+            let certificate = Certificate::from_stored(bytes, turn.charter)
+                .ok()
+                .filter(|it| goal.is_some() || is_cheap(it))?;
+            let (mut after, stamp) = (self.clone(), certificate.batch.stamp);
+            after.payments.extend(takings.iter().map(|held| (held.taking.payer, held.taking.seq)));
+            after.oldest = Some(after.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
+            after.certified += worth(takings);
+            Some((after, Proof::Certificate(certificate)))
+        });
         let by_voucher = voucher.map(|voucher| {
             let stated = voucher.body.sum_for(drawer.held.payee());
             (Self { stated, ..self.clone() }, Proof::Voucher(voucher.clone()))
@@ -184,7 +187,8 @@ impl Evidence {
     /// A stall that is spending its takings will go on. It has only so much `spare` that its ward knows of.
     fn top_up(&mut self, now: Time, till: &Till, spare: i128) {
         let takings = till.drawers.iter().flat_map(|drawer| drawer.held.values());
-        let (count, sum) = takings.fold((0, 0), |(count, sum), it| (count + 1, sum + i128::from(it.taking.amount)));
+        let (count, sum) =
+            takings.fold((0, 0), |(count, sum), it| (count + 1, sum + i128::from(it.taking.amount)));
         let mean = sum / i128::max(count, 1);
         if let Some((gain, ward)) = self.unproven(till).pop()
             && spare < mean
@@ -196,7 +200,8 @@ impl Evidence {
 
     /// What each other ward's voucher could add, least first.
     fn unproven(&self, till: &Till) -> Vec<(i128, WardId)> {
-        let gains = self.shown.iter().map(|(&ward, it)| (till.drawers[ward.index()].at_least() - it.total(), ward));
+        let gains =
+            self.shown.iter().map(|(&ward, it)| (till.drawers[ward.index()].at_least() - it.total(), ward));
         Vec::from_iter(BTreeSet::from_iter(gains.filter(|&(gain, _)| gain > 0)))
     }
 

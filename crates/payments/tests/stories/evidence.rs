@@ -7,7 +7,7 @@ use harrow_payments::wallet::Outcome::Completed;
 
 use crate::exchange::*;
 use crate::kinds::*;
-use crate::market::{market, pay_in_turn};
+use crate::market::{announce, market, pay_in_turn};
 
 fn asks_voucher(message: &Message) -> bool {
     matches!(message, Message::Ask { request: Request::Voucher(_), .. })
@@ -37,6 +37,28 @@ fn it_fetches_nothing_ahead_of_need_away_from_a_market_or_among_queueing_relays(
     for exchange in [Exchange::new(), market(0.9)] {
         assert!(!stall_that_has_begun_to_spend(exchange).said.iter().any(|(.., it)| asks_voucher(it)));
     }
+}
+
+#[test]
+fn a_voucher_waits_for_the_end_of_a_rush_but_not_for_ever() {
+    let wait = |rush_s| {
+        let mut exchange = market(0.0);
+        pay_in_turn(&mut exchange, &[ANN, BEN, CAT], 200);
+        (1..12).for_each(|orders| announce(&mut exchange, ANN, 30 + orders));
+        exchange.wait_s(1);
+        exchange.pay(VENDOR, DAN, 300);
+        let is_done = |&second: &u64| {
+            if second < rush_s && second.is_multiple_of(10) {
+                announce(&mut exchange, ANN, 40);
+            }
+            exchange.wait_s(1);
+            exchange.said.iter().any(|(.., it)| asks_voucher(it))
+        };
+        (0..3600).find(is_done).expect("it asks")
+    };
+    let (behind_short_rush, behind_endless_rush) = (wait(20), wait(3600));
+    assert!((20..behind_endless_rush).contains(&behind_short_rush), "{behind_short_rush}");
+    assert!(behind_endless_rush < 300, "{behind_endless_rush}");
 }
 
 /// The seat has missed the second of five showings.

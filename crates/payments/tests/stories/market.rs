@@ -300,7 +300,7 @@ fn airtime_that_a_rush_has_spent_lengthens_the_interval_less() {
 
 /// The vendor's ward has not seen Ann's payment, without which the vendor cannot afford this one.
 #[test]
-fn a_payment_that_needs_evidence_does_not_wait_for_the_end_of_a_rush() {
+fn a_payment_that_one_certificate_proves_does_not_wait_for_the_end_of_a_rush() {
     let mut exchange = market(0.0);
     exchange.pay(ANN, VENDOR, 900);
     exchange.wait_s(200);

@@ -111,7 +111,8 @@ impl Books {
     /// The same by paying ward. A paper's figure counts the same payments as the certificates do, so the two are never added.
     pub fn proven_by_ward(&self, member: MemberId) -> BTreeMap<WardId, i128> {
         let wards = (member, WardId(0))..=(member, WardId(u16::MAX));
-        let mut proven = BTreeMap::from_iter(self.credits.range(wards.clone()).map(|(source, it)| (source.1, it.floor)));
+        let mut proven =
+            BTreeMap::from_iter(self.credits.range(wards.clone()).map(|(source, it)| (source.1, it.floor)));
         for (&(_, ward), certified) in self.takings.range(wards) {
             proven.insert(ward, certified.sum.max(proven.get(&ward).copied().unwrap_or(0)));
         }

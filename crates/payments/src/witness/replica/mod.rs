@@ -122,7 +122,8 @@ impl Replica {
         let day =
             |at| (turn.carrier.date(at) + DAY * self.seat as u32 / SEATS as u32).as_secs() / DAY.as_secs();
         let is_market_on = self.is_market_on(turn.now) || turn.carrier.is_market_day();
-        self.is_busy_for_upkeep(turn) && (day(due) == day(turn.now) || is_market_on && turn.now.since(due) < DAY)
+        self.is_busy_for_upkeep(turn)
+            && (day(due) == day(turn.now) || is_market_on && turn.now.since(due) < DAY)
     }
 
     pub fn is_busy_for_upkeep(&self, turn: &Turn) -> bool {
