@@ -22,6 +22,7 @@ use crate::streams::{Streams, gatherings};
 use crate::valley::{Hop, Valley};
 
 const INTERVALS_S: [u64; 2] = [30, 60];
+const INTERVAL_MAX_S: u64 = 127;
 const HEADER_BYTES: f64 = 10.0;
 const SIGNATURE_BYTES: f64 = 48.0;
 const ORDER_BYTES: f64 = 3.4;
@@ -38,6 +39,9 @@ pub struct Roofline {
     /// The share of its budget that the busiest relay used.
     pub spent: f64,
     pub bounds: [Bound; INTERVALS_S.len()],
+    /// The shortest batch interval whose bound is within the budget, with handsets forwarding. A payment waits half of it
+    /// on average. `None` if that is over two minutes.
+    pub shortest_interval_s: Option<u64>,
 }
 
 /// The least share of its budget that some relay must use, if a ward takes a batch this often.
@@ -60,15 +64,20 @@ impl Roofline {
         for frame in record.frames.iter().filter(|it| scenario.is_relay(it.node) && hour.contains(&it.at)) {
             spent_s[frame.node.index()] += frame.airtime(&band).as_secs_f64();
         }
-        let bound = |interval_s| {
+        let least = |interval_s, forwarders| {
             let work = Work::of(scenario, &demand, interval_s);
-            let [relays_alone, with_handsets_forwarding] =
-                [relays, scenario.terrain.sites.len()].map(|forwarders| {
-                    work.least_peak_s(&hops(scenario, &demand, forwarders), relays, forwarders) / budget_s
-                });
-            Bound { interval_s, relays_alone, with_handsets_forwarding }
+            work.least_peak_s(&hops(scenario, &demand, forwarders), relays, forwarders) / budget_s
         };
-        Some(Self { spent: peak(&spent_s) / budget_s, bounds: INTERVALS_S.map(bound) })
+        let all = scenario.terrain.sites.len();
+        let bounds = INTERVALS_S.map(|interval_s| Bound {
+            interval_s,
+            relays_alone: least(interval_s, relays),
+            with_handsets_forwarding: least(interval_s, all),
+        });
+        let intervals = Vec::from_iter(1..=INTERVAL_MAX_S);
+        let shortest_interval_s =
+            intervals.get(intervals.partition_point(|&it| least(it, all) > 1.0)).copied();
+        Some(Self { spent: peak(&spent_s) / budget_s, bounds, shortest_interval_s })
     }
 }
 
@@ -186,6 +195,8 @@ impl fmt::Display for Roofline {
             let [alone, helped] = [bound.relays_alone, bound.with_handsets_forwarding].map(|it| 100.0 * it);
             let interval_s = bound.interval_s;
             write!(f, "\n  bound for a batch every {interval_s} s: {helped:.0}%, or {alone:.0}% if only relays forward")
-        })
+        })?;
+        self.shortest_interval_s
+            .map_or(Ok(()), |it| write!(f, "\n  bound within the budget from a batch every {it} s"))
     }
 }

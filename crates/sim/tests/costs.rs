@@ -59,7 +59,7 @@ fn a_payment_is_late_if_its_payer_leaves_before_seeing_the_outcome() {
 #[test]
 fn a_run_spends_more_than_its_bound() {
     let (scenario, run) = play(&Recipe::HAMLET.draw(1), ());
-    let Roofline { spent, bounds: [often, seldom] } = Roofline::of(&scenario, &run.record).unwrap();
+    let Roofline { spent, bounds: [often, seldom], .. } = Roofline::of(&scenario, &run.record).unwrap();
     let rising = [0.0, seldom.with_handsets_forwarding, seldom.relays_alone, often.relays_alone, spent];
     assert!(rising.is_sorted_by(|one, other| one < other), "{rising:?}");
 }
@@ -76,4 +76,18 @@ fn a_run_is_given_up_only_once_enough_payments_are_overdue() {
     let mut backlog = backlog();
     let (_, run) = play(&draft, &mut backlog);
     assert!(backlog.overdue(run.ended) >= 5 && run.ended.as_secs() < 3600, "{:?}", run.ended);
+}
+
+#[test]
+fn a_smaller_budget_needs_a_longer_batch_interval() {
+    let shortest = |duty_cycle| {
+        let mut draft = Recipe { payments: 2000, texts: 0, ..Recipe::HAMLET }.draw(1);
+        draft.settings.radio.duty_cycle = duty_cycle;
+        Roofline::of(&Scenario::found(&draft).unwrap(), &Default::default()).unwrap()
+    };
+    let Roofline { bounds: [often, _], shortest_interval_s, .. } = shortest(0.01);
+    assert!(often.with_handsets_forwarding < 1.0 && shortest_interval_s.unwrap() < often.interval_s);
+    // With this budget, the bound at 30 s is a fifth over it.
+    let tight = shortest(0.01 * often.with_handsets_forwarding / 1.2);
+    assert!(tight.shortest_interval_s.unwrap() > often.interval_s, "{tight:?}");
 }
