@@ -52,14 +52,16 @@ impl Copy {
 #[derive(Default)]
 pub struct Bag {
     copies: Vec<Copy>,
-    fates: VecDeque<(Digest, Fate)>,
+    /// Whose the fates are. They lie apart, since a search reads them all and seldom finds one.
+    fated: VecDeque<Digest>,
+    fates: VecDeque<Fate>,
     /// Who was first heard to bring each piece to this place, and so answers for it here.
     bringers: VecDeque<(Digest, HandsetId)>,
 }
 
 impl Bag {
     pub fn fate(&self, now: Time, digest: Digest) -> Option<Fate> {
-        let (_, fate) = *self.fates.iter().rfind(|(known, _)| *known == digest)?;
+        let fate = self.fates[self.fated.iter().rposition(|known| *known == digest)?];
         (!matches!(fate, Fate::Tried(at) if now.since(at) >= TRIED_MEMORY)).then_some(fate)
     }
 
@@ -79,10 +81,14 @@ impl Bag {
 
     /// Returns the copy that this makes needless.
     pub fn note(&mut self, digest: Digest, fate: Fate) -> Option<Piece> {
-        let place = self.fates.iter().rposition(|(known, _)| *known == digest);
-        if place.is_none_or(|place| self.fates[place].1 != Fate::Done) {
-            place.or((self.fates.len() == FATES_MAX).then_some(0)).map(|place| self.fates.remove(place));
-            self.fates.push_back((digest, fate));
+        let place = self.fated.iter().rposition(|known| *known == digest);
+        if place.is_none_or(|place| self.fates[place] != Fate::Done) {
+            if let Some(place) = place.or((self.fates.len() == FATES_MAX).then_some(0)) {
+                self.fated.remove(place);
+                self.fates.remove(place);
+            }
+            self.fated.push_back(digest);
+            self.fates.push_back(fate);
         }
         let place = self.copies.iter().rposition(|copy| copy.digest == digest)?;
         self.copies[place].stage = Stage::Kept;
@@ -120,8 +126,9 @@ impl Bag {
             copy.stage = if is_brought { Stage::Brought } else { Stage::Kept };
         }
         self.bringers.clear();
-        self.fates.retain(|(_, fate)| *fate == Fate::Done);
-        self.fates.iter().rev().take(NEWS_MAX).map(|(digest, _)| *digest).collect()
+        let all = self.fated.drain(..).zip(self.fates.drain(..));
+        (self.fated, self.fates) = all.filter(|(_, fate)| *fate == Fate::Done).unzip();
+        self.fated.iter().rev().take(NEWS_MAX).copied().collect()
     }
 
     /// The copies that a query is to ask about.
