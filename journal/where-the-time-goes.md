@@ -1,0 +1,93 @@
+# Where the time goes
+
+The main job at full size: 70 relays, 3,000 handsets, 25,000 payments and 100,000 texts, each day played to its end. The code is that of
+*Say in every run's summary where the time went*: it has the fix at the market's opening, and batches of one frame. Signatures are stand-ins,
+and each day is one run. `scripts/where-the-time-goes FOLDER...` prints these figures again. With no folders it draws days of the same
+kinds. Its market days are then in other valleys, since these three are the reference generator's. [simulator.md](../docs/simulator.md#where-the-time-went) defines each row.
+Times are in seconds.
+
+| | `market-day` 5 | `market-day` 6 | `market-day` 7 | `real-day` 6 |
+|---|--:|--:|--:|--:|
+| **The wait, against the limit** | | | | |
+| Payments, all of which were paid | 24,210 | 24,245 | 24,174 | 24,200 |
+| p50 / p99 | 61 / 396 | 66 / 275 | 59 / 164 | 73 / 420 |
+| The limit, p50 / p99 | 7.5 / 12 | 9.5 / 16 | 8.0 / 13 | 9.5 / 16 |
+| Times the limit | 8 / 33 | 7 / 17 | 7 / 13 | 8 / 26 |
+| Busiest relay's peak hour, and its bound for a batch a minute | 81%, 24% | 97%, 36% | 82%, 24% | 96%, 37% |
+| **Steady trade: p50 / p90 / p99 / last** | | | | |
+| Unsigned | 0 / 0 / 37 / 7,109 | 0 / 0 / 54 / 3,920 | 0 / 0 / 23 / 4,836 | 0 / 0 / 76 / 4,603 |
+| Offering | 0 / 6 / 40 / 282 | 0 / 6 / 37 / 158 | 0 / 6 / 49 / 241 | 0 / 6 / 44 / 6,711 |
+| Gathering | 35 / 68 / 100 / 141 | 42 / 87 / 138 / 237 | 38 / 72 / 109 / 150 | 43 / 91 / 148 / 422 |
+| Queueing | 0 / 0 / 0 / 203 | 0 / 0 / 70 / 296 | 0 / 0 / 0 / 84 | 0 / 0 / 87 / 7,320 |
+| Way out | 5 / 16 / 30 / 208 | 5 / 16 / 32 / 174 | 5 / 18 / 30 / 97 | 6 / 19 / 67 / 11,661 |
+| Votes | 3 / 10 / 19 / 160 | 5 / 11 / 20 / 121 | 2 / 8 / 15 / 345 | 5 / 11 / 24 / 5,996 |
+| Way back | 5 / 15 / 29 / 61 | 5 / 14 / 28 / 124 | 4 / 15 / 27 / 152 | 6 / 17 / 60 / 13,218 |
+| Broadcast | 0 / 2 / 7 / 15 | 0 / 2 / 7 / 15 | 0 / 2 / 7 / 15 | 0 / 2 / 15 / 15 |
+| Missed | 0 / 0 / 0 / 1,378 | 0 / 0 / 0 / 1,470 | 0 / 0 / 0 / 1,306 | 0 / 0 / 4 / 14,810 |
+| Whole wait | 58 / 98 / 151 / 7,130 | 65 / 121 / 249 / 4,108 | 59 / 101 / 149 / 4,897 | 72 / 140 / 360 / 22,221 |
+| **The rush: p50 / p90 / p99 / last** | | | | |
+| Unsigned | 0 / 99 / 314 / 970 | 0 / 9 / 148 / 2,986 | 0 / 12 / 144 / 642 | 0 / 11 / 133 / 1,900 |
+| Offering | 2 / 31 / 75 / 313 | 1 / 30 / 76 / 138 | 2 / 38 / 90 / 134 | 1 / 37 / 82 / 143 |
+| Gathering | 8 / 40 / 77 / 433 | 9 / 25 / 58 / 117 | 9 / 25 / 56 / 91 | 8 / 30 / 78 / 147 |
+| Queueing | 110 / 275 / 412 / 520 | 0 / 29 / 192 / 304 | 0 / 9 / 36 / 86 | 4 / 31 / 323 / 710 |
+| Way out | 8 / 20 / 78 / 209 | 8 / 25 / 155 / 155 | 7 / 28 / 116 / 116 | 8 / 22 / 48 / 55 |
+| Votes | 5 / 13 / 53 / 309 | 6 / 13 / 41 / 168 | 2 / 9 / 44 / 342 | 7 / 18 / 48 / 154 |
+| Way back | 7 / 21 / 70 / 70 | 8 / 25 / 35 / 35 | 11 / 33 / 152 / 152 | 8 / 30 / 82 / 82 |
+| Broadcast | 1 / 3 / 15 / 15 | 1 / 3 / 8 / 15 | 1 / 3 / 15 / 15 | 1 / 6 / 15 / 15 |
+| Missed | 0 / 0 / 0 / 638 | 0 / 0 / 0 / 44 | 0 / 0 / 23 / 277 | 0 / 0 / 3 / 1,803 |
+| Whole wait | 191 / 379 / 594 / 1,008 | 56 / 122 / 292 / 3,082 | 54 / 133 / 349 / 707 | 60 / 143 / 471 / 2,264 |
+| **The slowest 1% of the day: their longest phase** | | | | |
+| Unsigned | 47% | 42% | 40% | 32% |
+| Offering | 0% | 0% | 10% | 0% |
+| Gathering | 1% | 2% | 10% | 2% |
+| Queueing | 46% | 37% | 0% | 25% |
+| Way out | 1% | 14% | 10% | 17% |
+| Votes | 2% | 0% | 5% | 4% |
+| Way back | 0% | 0% | 14% | 10% |
+| Missed | 3% | 3% | 12% | 10% |
+| **What befell the slowest 1% (and any payment)** | | | | |
+| Waited for takings | 4% (0.1%) | 6% (0.2%) | 7% (0.2%) | 5% (0.1%) |
+| Behind the payer's own | 75% (5.5%) | 47% (4.8%) | 40% (3.4%) | 39% (5.4%) |
+| Unsigned, awaiting witnesses | 7% (0.2%) | 5% (0.1%) | 7% (0.1%) | 7% (0.3%) |
+| Held back for the market's queue | 9% (0.2%) | 16% (0.3%) | 4% (0.1%) | 7% (0.2%) |
+| Payer left the market | 0% (0.0%) | 1% (0.0%) | 0% (0.0%) | 12% (1.6%) |
+| Submitted more than once | 8% (1.0%) | 19% (1.0%) | 17% (0.9%) | 31% (2.0%) |
+| **Relays' time, %: sending / a payment lacks airtime / it awaits an ack / only texts wait / idle** | | | | |
+| The rush, busiest ten | 1.2 / 0.0 / 3.9 / 94 / 1 | 1.6 / 0.0 / 9.6 / 89 / 0 | 2.0 / 0.0 / 10.7 / 87 / 0 | 1.8 / 2.6 / 8.4 / 87 / 0 |
+| The rush, all | 0.9 / 0.0 / 3.2 / 94 / 2 | 1.2 / 0.0 / 5.4 / 91 / 2 | 1.0 / 0.0 / 4.9 / 87 / 7 | 1.3 / 0.5 / 5.0 / 91 / 2 |
+| Steady trade, busiest ten | 0.8 / 0.4 / 2.7 / 94 / 2 | 0.8 / 3.4 / 3.6 / 91 / 1 | 0.8 / 0.8 / 3.3 / 95 / 1 | 0.9 / 8.4 / 3.1 / 86 / 2 |
+| Steady trade, all | 0.6 / 0.2 / 1.7 / 95 / 2 | 0.6 / 0.7 / 1.9 / 94 / 3 | 0.6 / 0.1 / 1.7 / 93 / 4 | 0.7 / 1.6 / 2.1 / 92 / 4 |
+| **Counts** | | | | |
+| Relays' ms for a payment, and for a text | 329, 123 | 322, 129 | 286, 116 | 381, 171 |
+| Payments in a certificate | 15.7 | 15.3 | 14.3 | 16.0 |
+| Texts while trading, p50 / p90 | 110 / 3,281 | 142 / 5,209 | 111 / 3,879 | 646 / 11,365 |
+| Busiest handset's hour: signature checks, pairings | 248, 511 | 241, 497 | 238, 488 | 233, 483 |
+
+## How the limit is counted
+
+A batch costs the relays nearly the same however few orders it has, so their 1% of airtime sets how often a ward can take one.
+`crates/plan/src/roofline.rs` bounds the busiest relay's load in the hour of most payments, for a given interval. It has perfect routing over the true
+links, handsets that forward for nothing, one batch, four votes and their sum for each ward, and every text in full frames. It has no acks or
+collisions. That bound is within the budget from an interval of 9, 13, 10 and 13 s.
+
+A payment then waits half an interval at p50, and a whole one at p99. We add 3 s for the frames' own time, counted by hand: an offer (0.1 s), three hops out and a call
+(0.33 s each), four votes and three hops back (0.12 s each), and a broadcast (0.33 s). The limit is kind: it lets a rush's offers in at once, and
+spends the relays to the last second. If only relays forward, a batch every 30 s already takes 82 to 90% of the budget.
+
+Computing and disk take no virtual time, so no share of a wait is theirs. The simulator only counts signature checks, as the last row gives them.
+It does not count writes. On a small processor a certificate's check would add about two seconds.
+
+## What it shows
+
+- **The median is a timer.** About half of a mean wait is gathering, and in steady trade that phase alone passes the goal of 90 s at p99. The
+  interval is long because batches are dear, so only a cheaper batch can shorten it.
+- **The round trip takes 18 to 27 s on average, and its frames 3 s.** A payment's frame seldom lacks airtime at a relay. Mostly it waits for an ack or a retry.
+- **The queue is at the market, and the pacing makes it.** In no `market-day` rush did the ten busiest relays lack airtime for a payment.
+  Yet in valley 5 a rush's payment queued for 121 s on average, while the busiest relay used 81% of its hour.
+- **The last were last because they waited for others:** 39 to 75% of them behind the payer's own earlier payment, and 8 to 31% in a batch that was
+  sent again. We had expected takings and shoppers who go home. Takings held up 4 to 7% of them before signing, and leaving matters only on the real day.
+- **The relays are never idle.** The busiest hold a text that is due for 76 to 93% of the time, so airtime that payments save is not lost.
+
+A payment's cost depends on where a run stops: valley 5 has 248 ms a quarter of an hour after the rush begins, and 329 ms for the day, which counts
+all but upkeep that the ledger sends until the last payer is told. Four draws of luck up to that first stop gave 244 to 255 ms, while the p99 went from 486 to 746 s. So CI
+guards the cost (`crates/sim/examples/rush_cost.rs`), with a margin of 8%.
