@@ -3,10 +3,11 @@
 use harrow_charter::Address;
 use harrow_ledger::papers::{Record, Seats};
 use harrow_payments::message::{Message, Request, Want};
-use harrow_payments::wallet::Outcome::Completed;
+use harrow_payments::wallet::Outcome::{Completed, Refused};
 
 use crate::exchange::*;
 use crate::kinds::*;
+use crate::late_payments::{be_at_home, large_market, trade_for};
 use crate::market::{announce, market, pay_in_turn};
 
 fn asks_voucher(message: &Message) -> bool {
@@ -86,4 +87,19 @@ fn a_seat_that_finds_no_funds_is_sent_just_the_proof_that_it_lacks() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(shown), [110]);
+}
+
+/// Her ward makes no refresh before then, and a market sends hundreds of such shoppers home.
+#[test]
+fn a_shopper_who_goes_home_with_a_payment_that_she_cannot_afford_asks_about_it_only_after_the_market() {
+    let mut exchange = large_market();
+    (exchange.is_market_day, exchange.market) = (true, Some(0.6));
+    let request = exchange.pay(ANN, VENDOR, LIMIT + 1);
+    be_at_home(&mut exchange, &[ANN]);
+    exchange.scarcity_at_home = 0.0;
+    trade_for(&mut exchange, 3 * 3600);
+    assert!(!exchange.said.iter().any(|(.., it)| asks_check(it)));
+    (exchange.is_market_day, exchange.market) = (false, None);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Refused));
 }

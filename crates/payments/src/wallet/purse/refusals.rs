@@ -9,6 +9,7 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::{Keyed, Payer, Verdict};
 
+use super::shared_fence::has_large_market;
 use crate::message::Try;
 use crate::parameters::checks::CONGESTED_GAP;
 use crate::parameters::queries::BUSY_POLL;
@@ -43,7 +44,7 @@ impl Refusals {
     }
 
     /// Keeps asking while a request waits for the witnesses' word. A busy market has hundreds of refusals for want of
-    /// funds and no airtime for them, so there such a one is asked about only if it holds the open number.
+    /// funds and no airtime for them, so until it ends such a one is asked about only if it holds the open number.
     pub fn handle_timeout(&mut self, turn: &mut Turn, payer: &mut Payer, till: &mut Till, bustle: &Bustle) {
         if undecided(turn, payer, till).next().is_some() {
             weigh_views(turn, payer, till);
@@ -61,10 +62,13 @@ impl Refusals {
         let lacks_only_totals = undecided(turn, payer, till)
             .all(|it| payer.knows_terms_for(it.place, turn.charter) && !payer.may_refuse(it, turn.charter));
         let is_congested = turn.carrier.is_market_day() && !turn.are_relays_idle() || turn.is_any_jam_on();
+        let is_left_over = since.is_some_and(|at| bustle.visit.has_left_over(turn, at));
+        let awaits_close = bustle.is_at_busy_market(turn)
+            || is_left_over && turn.carrier.is_market_day() && has_large_market(turn, till.member);
         let query = self.query.get_or_insert(Query::from_try(turn.now, FIRST_TRY));
         let is_too_soon =
             lacks_only_totals && is_congested && query.has_asked_within(turn.now, CONGESTED_GAP);
-        if query.due <= turn.now && (is_too_soon || is_common && bustle.is_at_busy_market(turn)) {
+        if query.due <= turn.now && (is_too_soon || is_common && awaits_close) {
             query.due = turn.after_about(BUSY_POLL);
         } else if let Some(attempt) = query.poll(turn) {
             let demand = if lacks_only_totals { Demand::Fresh } else { Demand::Any };
