@@ -10,8 +10,9 @@ use core::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use cortex_m as _;
 use embedded_alloc::TlsfHeap;
 use harrow_pocket::link::Usage;
-use harrow_pocket::{BadExchange, Exchange};
+use harrow_pocket::{BadExchange, Exchange, Flash, FlashError, SECTOR_BYTES};
 use semihosting::fs::{File, OpenOptions};
+use semihosting::io::{Read, Seek, SeekFrom, Write};
 
 const HEAP_START: usize = 0x8000_0000;
 const HEAP_BYTES: usize = 8 << 20;
@@ -90,4 +91,35 @@ pub fn exchange() -> Result<Exchange, BadExchange> {
 /// A file of the machine that runs the emulator.
 pub fn open(path: &str, options: &OpenOptions) -> File {
     options.open(CString::new(path).expect("a path has no NUL")).expect("the file can be opened")
+}
+
+/// The file `flash`, in the emulator's folder.
+pub struct FlashFile(File);
+
+impl FlashFile {
+    pub fn open() -> Self {
+        Self(open("flash", OpenOptions::new().read(true).write(true)))
+    }
+
+    fn at(&mut self, offset: usize) -> Result<&mut File, FlashError> {
+        self.0.seek(SeekFrom::Start(offset as u64)).map(|_| &mut self.0).map_err(|_| FlashError)
+    }
+}
+
+impl Flash for FlashFile {
+    fn sectors(&self) -> usize {
+        self.0.metadata().map_or(0, |it| it.len() as usize / SECTOR_BYTES)
+    }
+
+    fn read(&mut self, offset: usize, bytes: &mut [u8]) -> Result<(), FlashError> {
+        self.at(offset)?.read_exact(bytes).map_err(|_| FlashError)
+    }
+
+    fn program(&mut self, offset: usize, bytes: &[u8]) -> Result<(), FlashError> {
+        self.at(offset)?.write_all(bytes).map_err(|_| FlashError)
+    }
+
+    fn erase(&mut self, sector: usize) -> Result<(), FlashError> {
+        self.program(sector * SECTOR_BYTES, &[0xff; SECTOR_BYTES])
+    }
 }

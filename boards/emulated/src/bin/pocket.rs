@@ -11,11 +11,11 @@ use core::cell::RefCell;
 
 use harrow_base::Time;
 use harrow_base::radio::Command;
-use harrow_emulated::{Meter, open};
+use harrow_emulated::{FlashFile, Meter, open};
 use harrow_pocket::link::{self, Call, Reply};
-use harrow_pocket::{Board, Canvas, Flash, FlashError, Input, Key, Pocket, SECTOR_BYTES, Tune, View};
+use harrow_pocket::{Board, Canvas, Input, Key, Pocket, Tune, View};
 use semihosting::fs::{File, OpenOptions};
-use semihosting::io::{Read, Seek, SeekFrom, Write};
+use semihosting::io::{Read, Write};
 
 struct Link {
     from_host: File,
@@ -89,32 +89,6 @@ impl Board for Host {
     }
 }
 
-struct FlashFile(File);
-
-impl FlashFile {
-    fn at(&mut self, offset: usize) -> Result<&mut File, FlashError> {
-        self.0.seek(SeekFrom::Start(offset as u64)).map(|_| &mut self.0).map_err(|_| FlashError)
-    }
-}
-
-impl Flash for FlashFile {
-    fn sectors(&self) -> usize {
-        self.0.metadata().map_or(0, |it| it.len() as usize / SECTOR_BYTES)
-    }
-
-    fn read(&mut self, offset: usize, bytes: &mut [u8]) -> Result<(), FlashError> {
-        self.at(offset)?.read_exact(bytes).map_err(|_| FlashError)
-    }
-
-    fn program(&mut self, offset: usize, bytes: &[u8]) -> Result<(), FlashError> {
-        self.at(offset)?.write_all(bytes).map_err(|_| FlashError)
-    }
-
-    fn erase(&mut self, sector: usize) -> Result<(), FlashError> {
-        self.program(sector * SECTOR_BYTES, &[0xff; SECTOR_BYTES])
-    }
-}
-
 #[cortex_m_rt::entry]
 fn main() -> ! {
     let mut meter = Meter::start();
@@ -122,9 +96,9 @@ fn main() -> ! {
         ["/dev/stdin", "/dev/urandom"].map(|it| open(it, OpenOptions::new().read(true)));
     let to_host = open("/dev/stdout", OpenOptions::new().write(true).create(true).truncate(true));
     let mut host = Host(Rc::new(Link { from_host, to_host, random, ahead_us: 0 }.into()));
-    let flash = FlashFile(open("flash", OpenOptions::new().read(true).write(true)));
 
-    let start = || Pocket::start(Box::new(host.clone()), Box::new(flash), harrow_emulated::exchange()?);
+    let start =
+        || Pocket::start(Box::new(host.clone()), Box::new(FlashFile::open()), harrow_emulated::exchange()?);
     let (mut pocket, _) = meter.count(start);
     if let Err(why) = &pocket {
         host.show(Some(&View::halt(why)));

@@ -13,7 +13,6 @@ const LETTERS = ["1234567890.", "qwertyuiop", "asdfghjkl", "zxcvbnm "];
 
 /** @param {[hertz: number, ms: number][]} notes */
 function buzz(notes) {
-  if (!navigator.userActivation?.hasBeenActive) return;
   const audio = new AudioContext();
   const [tone, volume] = [new OscillatorNode(audio), new GainNode(audio, { gain: 0.05 })];
   let at_s = audio.currentTime;
@@ -34,7 +33,8 @@ function buzz(notes) {
 export function pocket(member, scan) {
   let face = { on: true, pin: "", changes: -1, tunes: Infinity, link: "" };
   // One at a time, so that keys arrive in their order. The page says elsewhere if the valley has stopped.
-  let touches = Promise.resolve();
+  const untouched = Promise.resolve();
+  let touches = untouched;
   const touch = (/** @type {unknown} */ what) => void (touches = touches.then(() => post("/v1/pocket/touch", /** @type {{}} */ (what))).catch(() => {}));
   const button = (/** @type {string} */ label, /** @type {() => void} */ onclick) => h("button.small.plain", { onclick }, label);
   const keyButton = (/** @type {string} */ label, /** @type {Key} */ key) => button(label, () => touch({ key }));
@@ -57,7 +57,8 @@ export function pocket(member, scan) {
       screen.getContext("2d").drawImage(await createImageBitmap(await getFile("/v1/pocket/screen.png")), 0, 0);
       screen.setAttribute("aria-label", now.words ?? "The screen is dark");
     }
-    if (now.tunes > face.tunes) buzz(now.notes);
+    // A browser makes no sound until the page has been touched.
+    if (now.tunes > face.tunes && touches !== untouched) buzz(now.notes);
     face = now;
     [power.textContent, scanning.disabled, pin.textContent] = [face.on ? "Cut its power" : "Switch it on", !face.link, face.pin];
   }

@@ -25,6 +25,7 @@ pub const PIN: &str = "2468";
 const RELAYS: usize = 7;
 /// Bruno's and Sam's run without a pocket's firmware.
 const HOUSEHOLDS: [&[&str]; 4] = [&["Bruno"], &["Sam"], &["Ada", "Dan"], &["Жанна"]];
+const NAMED: usize = 5;
 const POCKET: RadioId = RadioId(RELAYS as u32 + 2);
 /// The valley is this old when a test begins, so that a clock that has lost its date is wrong.
 const BEGINNING: Time = Time::from_secs(3 * 86_400);
@@ -96,12 +97,14 @@ pub struct Valley {
     relays: Vec<Relay>,
     pocket: Option<Pocket>,
     medium: Medium,
-    exchange_file: &'static [u8],
+    pub exchange_file: &'static [u8],
     touched_at: Time,
     requests: u64,
 }
 
-fn draft() -> Draft {
+fn draft(members: usize) -> Draft {
+    let named = HOUSEHOLDS.iter().map(|all| Vec::from_iter(all.iter().map(|it| it.to_string())));
+    let households = Vec::from_iter(named.chain((NAMED..members).map(|it| vec![format!("Member {it}")])));
     let site = |site: String, kind| SiteRow {
         site,
         kind,
@@ -139,8 +142,11 @@ fn draft() -> Draft {
             .map(link)
             .collect(),
         survey: None,
-        handsets: HOUSEHOLDS.map(|it| HandsetRow { handset: it[0].into(), home: "green".into() }).into(),
-        members: HOUSEHOLDS.iter().flat_map(|all| all.iter().map(|it| member(it, all[0]))).collect(),
+        handsets: households
+            .iter()
+            .map(|it| HandsetRow { handset: it[0].clone(), home: "green".into() })
+            .collect(),
+        members: households.iter().flat_map(|all| all.iter().map(|it| member(it, &all[0]))).collect(),
         events: Vec::new(),
         sites,
     }
@@ -149,7 +155,12 @@ fn draft() -> Draft {
 impl Valley {
     /// The pocket handset is blank, and on.
     pub fn new(sectors: usize) -> Self {
-        let mut scenario = Scenario::found(&draft()).unwrap();
+        Self::among(NAMED, sectors)
+    }
+
+    /// The other members' handsets are off.
+    pub fn among(members: usize, sectors: usize) -> Self {
+        let mut scenario = Scenario::found(&draft(members)).unwrap();
         let [bruno, sam] = ["Bruno", "Sam"].map(|name| scenario.charter.named(name).unwrap());
         scenario.appoint_steward(scenario.charter.member(sam).handset, 4);
         let (atlas, disk, mut dice) =
@@ -205,12 +216,15 @@ impl Valley {
 
     /// With Ada's account recovered, and its balance checked.
     pub fn with_ada(sectors: usize) -> Result<Self, Stuck> {
-        let mut valley = Self::new(sectors);
-        valley.choose("I have my recovery words")?;
-        valley.enter_words(&valley.words_of("Ada"))?;
-        valley.choose_pin(PIN)?;
-        valley.wait_for("left to spend")?;
-        Ok(valley)
+        Self::new(sectors).recover_ada()
+    }
+
+    pub fn recover_ada(mut self) -> Result<Self, Stuck> {
+        self.choose("I have my recovery words")?;
+        self.enter_words(&self.words_of("Ada"))?;
+        self.choose_pin(PIN)?;
+        self.wait_for("left to spend")?;
+        Ok(self)
     }
 
     pub fn member(&self, name: &str) -> MemberId {
