@@ -10,14 +10,14 @@ use core::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use cortex_m as _;
 use embedded_alloc::TlsfHeap;
 use harrow_pocket::link::Usage;
-use harrow_pocket::{BadExchange, Exchange, Flash, FlashError, SECTOR_BYTES};
+use harrow_pocket::{BadExchange, EXCHANGE_BYTES_MAX, Exchange, Flash, FlashError, SECTOR_BYTES};
 use semihosting::fs::{File, OpenOptions};
 use semihosting::io::{Read, Seek, SeekFrom, Write};
 
 const HEAP_START: usize = 0x8000_0000;
 const HEAP_BYTES: usize = 8 << 20;
 /// The emulator loads the file here.
-const EXCHANGE_FILE: *const [u8; 2 << 20] = 0x8080_0000_usize as _;
+const EXCHANGE_FILE: *const [u8; EXCHANGE_BYTES_MAX] = 0x8080_0000_usize as _;
 /// Control, value and reload.
 const TIMER: *mut u32 = 0x5000_0000 as _;
 /// The timer runs at 20 MHz, and `-icount shift=0` makes an instruction last a nanosecond.

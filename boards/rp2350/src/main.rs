@@ -30,7 +30,7 @@ use embassy_time::{Delay, Instant};
 use embedded_hal_bus::spi::{ExclusiveDevice, NoDelay};
 use harrow_base::radio::Command;
 use harrow_base::{Duration, Time};
-use harrow_pocket::{Board, Canvas, Exchange, HEIGHT, Input, Pocket, Tune, Unfit, View, WIDTH};
+use harrow_pocket::{Board, Canvas, DiskMark, Exchange, HEIGHT, Input, Pocket, Tune, Unfit, View, WIDTH};
 use mipidsi::interface::SpiInterface;
 use mipidsi::models::ST7789;
 use mipidsi::options::{ColorInversion, Orientation, Rotation};
@@ -84,6 +84,14 @@ impl Board for Pico {
 
     fn set_clock(&mut self, to: Time) {
         self.0.borrow_mut().clock.set(to);
+    }
+
+    fn mark(&mut self) -> Option<DiskMark> {
+        self.0.borrow_mut().clock.mark()
+    }
+
+    fn keep_mark(&mut self, mark: DiskMark) {
+        self.0.borrow_mut().clock.keep_mark(mark);
     }
 
     fn entropy(&mut self) -> [u8; 32] {

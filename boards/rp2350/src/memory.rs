@@ -6,10 +6,10 @@ use embassy_rp::psram::{self, Psram};
 use embassy_rp::qmi_cs1::QmiCs1;
 use embassy_rp::{Peri, pac};
 use embedded_alloc::TlsfHeap;
-use harrow_pocket::{Flash, FlashError, SECTOR_BYTES};
+use harrow_pocket::{EXCHANGE_BYTES_MAX, Flash, FlashError, SECTOR_BYTES};
 
 const FLASH_BYTES: usize = 16 << 20;
-const EXCHANGE_FILE: *const [u8; 2 << 20] = (0x1000_0000 + (3 << 20)) as _;
+const EXCHANGE_FILE: *const [u8; EXCHANGE_BYTES_MAX] = (0x1000_0000 + (3 << 20)) as _;
 const STORE_START: usize = 5 << 20;
 /// A write here cleans one line of the cache. They are the top of the maintenance window, which avoids erratum RP2350-E11.
 const CLEAN_LINES: core::ops::Range<usize> = 0x1bff_c001..0x1c00_0000;

@@ -13,7 +13,7 @@ const GROUPS: [(&str, &str); 8] = [
     ("Keeping a stall", "sell code cancel-sale till end-day refund receipt verify"),
     ("Your handset", "open pair phones unpair pin backup recover shelf pay-again"),
     ("Running a node", "keys relay handset status link-test"),
-    ("For the steward", "found plan wards steward audit public-keys sign-release"),
+    ("For the steward", "found plan wards steward audit public-keys sign-release pocket-file"),
     ("Trying it out", "demo"),
     ("Simulating and testing", "draw scale join sim bench swarm cluster air"),
 ];

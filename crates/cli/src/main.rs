@@ -33,6 +33,7 @@ enum Command {
     Keys(steward::keys::Args),
     Steward(steward::Args),
     SignRelease(steward::release::Args),
+    PocketFile(steward::pocket_file::Args),
     #[command(hide = true)]
     CheckRelease(steward::release::Check),
     /// Run a relay, behind a Semtech packet forwarder
@@ -62,6 +63,7 @@ fn main() -> ExitCode {
         Command::Keys(args) => steward::keys::run(args),
         Command::Steward(args) => steward::run(args),
         Command::SignRelease(args) => steward::release::run(args),
+        Command::PocketFile(args) => steward::pocket_file::run(args),
         Command::CheckRelease(args) => steward::release::check(args),
         Command::Verify(args) => verify::run(args),
         Command::Directory(args) => directory::run(args),

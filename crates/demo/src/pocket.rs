@@ -23,7 +23,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 pub use self::check::check;
-use self::emulator::{EXCHANGE_FILE, Emulator, FLASH_FILE, Face, LOG, Order};
+use self::emulator::{EXCHANGE_FILE, Emulator, FLASH_FILE, Face, LOG, MARK_FILE, Order};
 use crate::valley::POCKETEER;
 
 const PIN: &str = "1234";
@@ -40,6 +40,11 @@ pub struct Pocket {
     face: Arc<Mutex<Face>>,
     emulator: Mutex<Option<Emulator>>,
 }
+
+const _: () = assert!(
+    harrow_pocket::ROWS_FORMAT == harrow_daemon::format::FORMAT,
+    "pocket handsets hold the same rows, so their firmware needs the new format's migration too"
+);
 
 impl Pocket {
     /// It is blank, and on.
@@ -68,6 +73,7 @@ impl Pocket {
     fn wipe(&self) -> Result<()> {
         self.switch(false)?;
         fs::write(self.live.folder(self.node).path().join(FLASH_FILE), vec![0xff; FLASH_BYTES])?;
+        fs::write(self.live.folder(self.node).path().join(MARK_FILE), [])?;
         self.switch(true)
     }
 

@@ -6,12 +6,16 @@ use harrow_base::Time;
 use harrow_base::radio::{Answer, Command, Tuning};
 use serde::{Deserialize, Serialize};
 
-use crate::View;
+use crate::{DiskMark, View};
 
 pub trait Board {
     /// It goes back or jumps only when it is set. A clock that has lost its power begins again from zero.
     fn now(&mut self) -> Time;
     fn set_clock(&mut self, to: Time);
+    /// What the memory beside the clock holds, unless there is none or it has lost its power. With it a restart costs no wait.
+    fn mark(&mut self) -> Option<DiskMark>;
+    /// A board that has such memory does not return until the mark is in it.
+    fn keep_mark(&mut self, mark: DiskMark);
     /// Keys are made from it, so it must come from a true random source.
     fn entropy(&mut self) -> [u8; 32];
     /// Each command that is owed an [`Input::Answer`] gets exactly one, whatever the radio does or fails to do.

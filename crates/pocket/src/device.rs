@@ -12,11 +12,14 @@ use core::mem;
 
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_base::radio::{Answer, Command, Heard, Tuning};
-use harrow_base::{Duration, RequestId, Start, Time};
+use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
 use harrow_charter::{Charter, MemberId};
+use harrow_node::continuity::{self, DiskMark, Verdict};
+use harrow_node::rows::mark_as_old;
 use harrow_node::{Atlas, Boot, Fetcher, Handset, Node, Notice, Output, Owner};
+use rand::{Rng, SeedableRng};
 
 pub use self::keys::Claim;
 pub use self::profile::{Applicant, Profile, ROWS_FORMAT};
@@ -92,6 +95,10 @@ pub struct Device {
     /// It goes up with each save.
     pub saves: u64,
     store: Store,
+    /// What the board's memory holds.
+    mark: Option<DiskMark>,
+    /// For ids and marks, since a true random source is slow.
+    dice: Dice,
     read: BTreeMap<(MemberId, MemberId), u64>,
     atlas: Arc<Atlas>,
     /// The charter while no handset is running.
@@ -116,13 +123,22 @@ impl Device {
         {
             return Err(Unfit::Format(format));
         }
+        let mark = board.mark();
+        // If either fails, the screen says that the flash is worn.
         if store.health() == Health::Damaged {
-            // If it fails, the screen says that the flash is worn.
-            let _ = store.replace(salvage);
+            let _ = store.replace(|rows| broken_off(salvage(rows)));
+        } else if continuity::judge(store.rows(), mark) == Verdict::Old {
+            tracing::warn!("the flash is not as the handset left it");
+            let _ = store.replace(|mut rows| {
+                broken_off(if mark_as_old(&mut rows).is_ok() { rows } else { salvage(rows) })
+            });
         }
+        let start = continuity::judge(store.rows(), mark).start();
         let mut device = Self {
             now: board.now(),
             uptime: Duration::ZERO,
+            mark,
+            dice: Dice::from_seed(board.entropy()),
             board,
             profile: Profile::load(store.rows()).unwrap_or_default(),
             admission: None,
@@ -139,17 +155,21 @@ impl Device {
             commands: Vec::new(),
             has_set_clock: false,
         };
-        device.restart();
+        device.build(start);
         Ok(device)
     }
 
-    /// Builds the machine afresh from the rows, as after a power cut.
+    /// Builds the machine afresh from the rows, with nothing taken over from the last.
     fn restart(&mut self) {
+        self.build(Start::Restart);
+    }
+
+    fn build(&mut self, start: Start) {
         (self.machine, self.is_stirred, self.saves) = (Machine::None, true, self.saves + 1);
         self.commands.clear();
         self.owed = if self.owed == Owed::Nothing { Owed::Nothing } else { Owed::Stale };
-        if let Ok(Some(handset)) = self.build_handset() {
-            tracing::info!("the handset is running");
+        if let Ok(Some(handset)) = self.build_handset(start) {
+            tracing::info!(?start, "the handset is running");
             self.machine = Machine::Running(handset.into());
             return;
         }
@@ -163,7 +183,7 @@ impl Device {
         self.machine = fetcher.map_or(Machine::None, |it| Machine::Fetching(it.into()));
     }
 
-    fn build_handset(&mut self) -> Result<Option<Handset>, Damaged> {
+    fn build_handset(&mut self, start: Start) -> Result<Option<Handset>, Damaged> {
         // A member may be listed only by an amendment.
         if self.profile.residents.keys().any(|&it| !self.fetched.is_member(it)) {
             self.look_for_admission();
@@ -171,7 +191,7 @@ impl Device {
         let is_listed = self.profile.residents.keys().all(|&it| self.fetched.is_member(it));
         let Some(owner) = self.owner(self.seeds()).filter(|_| is_listed) else { return Ok(None) };
         let entropy = self.board.entropy();
-        let mut handset = Handset::new(self.boot(entropy), owner)?;
+        let mut handset = Handset::new(Boot { start, ..self.boot(entropy) }, owner)?;
         handset.keep_amendments(self.now, self.store.rows())?;
         Ok(Some(handset))
     }
@@ -216,9 +236,8 @@ impl Device {
     }
 
     pub fn fresh_id(&mut self) -> RequestId {
-        let entropy = self.board.entropy();
         // A page can hold 53 bits of an id.
-        RequestId(u64::from_le_bytes(*entropy.first_chunk().expect("there are 32 bytes")) >> 11)
+        RequestId(self.dice.random::<u64>() >> 11)
     }
 
     pub fn check_flash(&self) -> Result<(), Refusal> {
@@ -276,6 +295,20 @@ impl Device {
     fn save(&mut self, writes: Writes) -> Result<(), StoreError> {
         self.saves += 1;
         self.store.save(writes)
+    }
+
+    /// Only a handset's own run can be resumed.
+    fn commit(&mut self, mut writes: Writes) -> Result<(), StoreError> {
+        if self.handset().is_none() {
+            continuity::break_off(&mut writes);
+            return self.save(writes);
+        }
+        let fresh = DiskMark(self.dice.random());
+        continuity::stamp(&mut writes, self.mark, fresh);
+        self.save(writes)?;
+        self.board.keep_mark(fresh);
+        self.mark = Some(fresh);
+        Ok(())
     }
 
     /// For while the screen is off.
@@ -346,7 +379,7 @@ impl Device {
             }
         }
         if !writes.is_empty() {
-            if self.save(writes).is_err() {
+            if self.commit(writes).is_err() {
                 // The machine knows of things that are not in the flash, and must not show them.
                 return self.restart();
             } else if self.handset().is_none() {
@@ -380,6 +413,13 @@ impl Device {
             self.restart();
         }
     }
+}
+
+fn broken_off(mut rows: Disk) -> Disk {
+    let mut writes = Writes::default();
+    continuity::break_off(&mut writes);
+    writes.apply_to(&mut rows);
+    rows
 }
 
 /// What a handset can start from, of a flash that has lost rows of any table.

@@ -1,6 +1,6 @@
 //! The file that ties a pocket handset to its exchange. It lies in flash beside the program, and is read in place.
 //!
-//! It is `length:4 ‖ CRC-32:4 ‖ (plan, the image's length) in postcard ‖ padding to four ‖ the charter's image`.
+//! It is `"harrow pocket\0\0\0" ‖ length:4 ‖ CRC-32:4 ‖ (plan, the image's length) in postcard ‖ padding to four ‖ the charter's image`.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -8,6 +8,10 @@ use alloc::vec::Vec;
 use harrow_base::{Illegal, Plan};
 use harrow_charter::Charter;
 use harrow_node::Atlas;
+
+/// What a board sets aside for it. That is enough for some 6,500 members.
+pub const EXCHANGE_BYTES_MAX: usize = 2 << 20;
+const MAGIC: &[u8] = b"harrow pocket\0\0\0";
 
 pub struct Exchange {
     pub plan: Plan,
@@ -40,16 +44,20 @@ impl Exchange {
         let image = self.atlas.to_image();
         let heading = postcard::to_allocvec(&(&self.plan, image.len())).expect("a plan is plain data");
         let (length, crc) = ((heading.len() as u32).to_le_bytes(), crc32fast::hash(&heading).to_le_bytes());
-        let mut file = [&length[..], &crc, &heading].concat();
+        let mut file = [MAGIC, &length, &crc, &heading].concat();
         file.resize(file.len().next_multiple_of(4), 0);
         file.extend(image);
         file
     }
 
+    pub fn is_file(bytes: &[u8]) -> bool {
+        bytes.starts_with(MAGIC)
+    }
+
     /// `flash` begins with the file, at a multiple of four.
     pub fn in_place(flash: &'static [u8]) -> Result<Self, BadExchange> {
         let read = || {
-            let (length, rest) = flash.split_first_chunk()?;
+            let (length, rest) = flash.strip_prefix(MAGIC)?.split_first_chunk()?;
             let (crc, rest) = rest.split_first_chunk()?;
             let heading = rest.get(..u32::from_le_bytes(*length) as usize)?;
             (crc32fast::hash(heading).to_le_bytes() == *crc).then_some(())?;

@@ -28,8 +28,9 @@ pub use board::{Board, Flash, FlashError, Input, Key, SECTOR_BYTES, Tune};
 pub use canvas::{Canvas, HEIGHT, WIDTH};
 use device::Device;
 pub use device::{ROWS_FORMAT, Unfit};
-pub use exchange::{BadExchange, Exchange};
+pub use exchange::{BadExchange, EXCHANGE_BYTES_MAX, Exchange};
 use harrow_base::Time;
+pub use harrow_node::continuity::DiskMark;
 use ui::Ui;
 pub use view::{Row, Style, Tone, View};
 

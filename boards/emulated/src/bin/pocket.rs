@@ -1,5 +1,5 @@
 //! The pocket handset on QEMU. The machine that runs it lends it all but its processor and memory, through semihosting:
-//! the files `flash` and `/dev/urandom`, and by the `link` on its standard input and output a clock, a radio, keys and a screen.
+//! the files `flash`, `mark` and `/dev/urandom`, and by the `link` on its standard input and output a clock, a radio, keys and a screen.
 #![no_std]
 #![no_main]
 
@@ -13,7 +13,7 @@ use harrow_base::Time;
 use harrow_base::radio::Command;
 use harrow_emulated::{FlashFile, Meter, open};
 use harrow_pocket::link::{self, Call, Reply};
-use harrow_pocket::{Board, Canvas, Input, Key, Pocket, Tune, View};
+use harrow_pocket::{Board, Canvas, DiskMark, Input, Key, Pocket, Tune, View};
 use semihosting::fs::{File, OpenOptions};
 use semihosting::io::{Read, Write};
 
@@ -55,6 +55,17 @@ impl Board for Host {
     fn set_clock(&mut self, to: Time) {
         let step_us = to.as_micros().cast_signed() - self.now().as_micros().cast_signed();
         self.0.borrow_mut().ahead_us += step_us;
+    }
+
+    fn mark(&mut self) -> Option<DiskMark> {
+        let mut bytes = [0; 16];
+        open("mark", OpenOptions::new().read(true)).read_exact(&mut bytes).ok().map(|()| DiskMark(bytes))
+    }
+
+    fn keep_mark(&mut self, mark: DiskMark) {
+        open("mark", OpenOptions::new().read(true).write(true))
+            .write_all(&mark.0)
+            .expect("the host has room");
     }
 
     fn entropy(&mut self) -> [u8; 32] {

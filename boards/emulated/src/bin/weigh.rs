@@ -13,7 +13,7 @@ use harrow_base::Time;
 use harrow_base::radio::Command;
 use harrow_emulated::{FlashFile, Meter};
 use harrow_pocket::hand::{Hand, Stuck};
-use harrow_pocket::{Board, Canvas, Input, Key, Pocket, Tune, View};
+use harrow_pocket::{Board, Canvas, DiskMark, Input, Key, Pocket, Tune, View};
 use semihosting::println;
 
 const MILLION: u64 = 1_000_000;
@@ -28,6 +28,12 @@ impl Board for Screen {
     }
 
     fn set_clock(&mut self, _: Time) {}
+
+    fn mark(&mut self) -> Option<DiskMark> {
+        None
+    }
+
+    fn keep_mark(&mut self, _: DiskMark) {}
 
     fn entropy(&mut self) -> [u8; 32] {
         [1; 32]

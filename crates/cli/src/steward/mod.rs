@@ -6,6 +6,7 @@ pub mod found;
 mod growth;
 pub mod keys;
 pub mod plan;
+pub mod pocket_file;
 pub mod release;
 mod report;
 pub mod wards;

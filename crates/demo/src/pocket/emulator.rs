@@ -21,6 +21,7 @@ use harrow_radio::{Event, Radio};
 
 pub const EXCHANGE_FILE: &str = "exchange.bin";
 pub const FLASH_FILE: &str = "flash";
+pub const MARK_FILE: &str = "mark";
 pub const LOG: &str = "emulator.log";
 /// The air is a thread of this process, so only a busy machine makes it late.
 const RADIO_PATIENCE: Duration = Duration::from_secs(5);

@@ -10,7 +10,7 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::Slip;
 use harrow_charter::{Charter, MemberId};
 use harrow_member::joining::{HANDSET_ADDRESS, admitted, application_path};
-use harrow_node::{latest_charter, open_account};
+use harrow_node::{continuity, latest_charter, open_account};
 
 use super::profile::{Applicant, Pin, Resident};
 use super::{Device, Refusal};
@@ -60,6 +60,9 @@ impl Device {
         let pin = Pin::new(pin, self.board.entropy()).ok_or("A PIN has 4 to 12 digits.")?;
         let is_other_key = self.profile.residents.get(&member).is_none_or(|it| it.seed != seed);
         let mut writes = Writes::default();
+        if is_other_key {
+            continuity::break_off(&mut writes);
+        }
         if is_new && is_other_key {
             open_account(member, &mut writes);
         }

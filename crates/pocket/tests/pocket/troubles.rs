@@ -136,9 +136,30 @@ fn a_damaged_flash_is_owned_up_to_and_the_balance_comes_back() -> Result<(), Stu
 }
 
 #[test]
+fn a_flash_that_was_put_back_pays_nothing_twice() -> Result<(), Stuck> {
+    let mut valley = Valley::with_ada(256)?;
+    valley.key_in_payment("Bruno", "5", "")?;
+    valley.choose("Pay")?;
+    let image = valley.chip().copy();
+    valley.wait_for("[Paid]")?;
+    valley.key_in_payment("Bruno", "2", "")?;
+    valley.choose("Pay")?;
+    valley.wait_for("[Paid]")?;
+
+    valley.bench.borrow_mut().chip = image;
+    valley.restart();
+    assert_shows(&valley.enter(PIN)?, "Not checked yet");
+    valley.wait_for("-7.00 Harrow 193.00 left to spend")?;
+    valley.run_for(Duration::from_secs(3600));
+    assert_eq!(valley.stall.balance(valley.member("Bruno")), Some(700));
+    Ok(())
+}
+
+#[test]
 fn a_clock_that_has_lost_its_date_is_set_by_radio() -> Result<(), Stuck> {
     let mut valley = Valley::with_ada(256)?;
     valley.bench.borrow_mut().behind = valley.now().since(Time::ZERO);
+    valley.bench.borrow_mut().mark = None;
     valley.restart();
     valley.run_until(|it| it.bench.borrow().behind < Duration::from_secs(60));
     valley.enter(PIN)?;
@@ -163,7 +184,7 @@ fn an_exchange_file_that_is_damaged_or_illegal_is_refused() {
     let loud = Exchange::new(Plan { power_dbm: 22, ..Plan::eu868() }, charter.clone());
     assert!(matches!(loud, Err(BadExchange::Illegal(_))));
     let file = Exchange::new(Plan::eu868(), charter).unwrap().to_file();
-    for place in (0..40).chain((60..file.len()).step_by(501)) {
+    for place in (0..56).chain((80..file.len()).step_by(501)) {
         let mut spoilt = file.clone();
         spoilt[place] ^= 0x80;
         assert_eq!(Exchange::in_place(spoilt.leak()).err(), Some(BadExchange::Unreadable), "{place}");

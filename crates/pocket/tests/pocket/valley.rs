@@ -14,7 +14,7 @@ use harrow_charter::{MemberId, RelayId};
 use harrow_member::words;
 use harrow_node::{Atlas, Boot, Handset, Node, Output, Relay, Request, Text};
 use harrow_pocket::hand::{Hand, Stuck};
-use harrow_pocket::{Board, Exchange, Input, Key, Pocket, Tune, Unfit, View};
+use harrow_pocket::{Board, DiskMark, Exchange, Input, Key, Pocket, Tune, Unfit, View};
 use harrow_scenario::draft::{HandsetRow, LinkRow, MemberRow, Settings, SiteKind, SiteRow};
 use harrow_scenario::{Draft, Scenario};
 use rand::{Rng, SeedableRng};
@@ -37,6 +37,7 @@ pub struct Bench {
     pub now: Time,
     /// How far the board's clock is behind the valley's.
     pub behind: Duration,
+    pub mark: Option<DiskMark>,
     pub view: Option<View>,
     pub tunes: Vec<Tune>,
     pub frames_sent: usize,
@@ -63,6 +64,14 @@ impl Board for Wires {
 
     fn set_clock(&mut self, to: Time) {
         self.act(|bench| bench.behind = bench.now.since(to));
+    }
+
+    fn mark(&mut self) -> Option<DiskMark> {
+        self.0.borrow().mark
+    }
+
+    fn keep_mark(&mut self, mark: DiskMark) {
+        self.act(|bench| bench.mark = Some(mark));
     }
 
     fn entropy(&mut self) -> [u8; 32] {
@@ -190,6 +199,7 @@ impl Valley {
             chip: Chip::new(sectors),
             now: BEGINNING,
             behind: Duration::ZERO,
+            mark: None,
             view: None,
             tunes: Vec::new(),
             frames_sent: 0,

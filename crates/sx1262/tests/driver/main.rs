@@ -240,7 +240,7 @@ fn a_chip_that_is_gone_counts_as_a_busy_channel_and_is_reported() {
 fn each_command_gets_one_answer_whatever_befalls_the_chip() {
     let (mut bench, mut dice) = (Bench::new(), Dice::seed_from_u64(1));
     let faults = [Fault::Unplugged(0), Fault::Unplugged(0xff), Fault::StuckBusy, Fault::StuckSending];
-    for _ in 0..1500 {
+    for _ in 0..6000 {
         let (tuning, is_send) = (if dice.random() { HOME } else { ROOM }, dice.random());
         bench.model().air.clear();
         bench.transmit(tuning, b"chatter");
@@ -259,8 +259,7 @@ fn each_command_gets_one_answer_whatever_befalls_the_chip() {
         let answer = std::iter::from_fn(|| bench.next(SECOND_US)).find(|it| matches!(it, Input::Answer(_)));
         assert_eq!(answer.map(|it| it == Input::Answer(Answer::Sent)), Some(is_send));
     }
-    assert!(
-        bench.model().sent.len() > 100
-            && bench.model().sent.iter().all(|it| it.db == 14.0 && it.bytes == b"frame")
-    );
+    let sent = bench.model().sent.clone();
+    assert!(sent.iter().all(|it| it.db == 14.0 && it.bytes == b"frame"));
+    assert!(sent.len() > 100, "only {} frames met a chip that worked", sent.len());
 }
