@@ -1,11 +1,28 @@
 //! Whether a balance is *checked*. [`checked_at`] is the only place that says so, and it goes by the evidence alone, in
 //! whatever order that came.
 
-use harrow_base::Time;
-use harrow_charter::Tenancy;
+use alloc::collections::BTreeMap;
+
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_base::{Start, Time};
+use harrow_charter::{MemberId, Tenancy};
 
 use crate::Context;
+use crate::continuity::{RunTable, run_table};
 use crate::wallet::{Doubt, Finding, Payer, Takings, Views};
+
+/// The accounts of which the disk is known to have forgotten nothing.
+const WHOLE: Table<MemberId, ()> = run_table(RunTable::WholeAccounts);
+
+/// Whether an earlier run knew that, and this one follows on from it. Others may have used the account meanwhile, so the
+/// balance is still unchecked.
+pub fn is_still_whole(member: MemberId, disk: &Disk, start: Start) -> Result<bool, Damaged> {
+    Ok(WHOLE.load::<BTreeMap<_, _>>(disk)?.contains_key(&member) && start == Start::Resume)
+}
+
+pub fn note_whole(member: MemberId, is_whole: bool, writes: &mut Writes) {
+    if is_whole { WHOLE.put(writes, &member, &()) } else { WHOLE.remove(writes, &member) }
+}
 
 /// The moment up to which the balance has every final payment, in or out, and each once. `None` if that is unknown.
 /// `wards` has every ward's payments to the member.
@@ -60,6 +77,8 @@ pub struct TakingsEvidence {
     /// They have since told of a payment that it lacks, or have not been heard for too long.
     is_disputed: bool,
     complete_at: Option<Time>,
+    /// The ceiling is an earlier run's, and says nothing of what was paid while the device was off.
+    is_resumed: bool,
 }
 
 impl TakingsEvidence {
@@ -71,7 +90,18 @@ impl TakingsEvidence {
             is_accounted_for: is_whole,
             is_disputed: false,
             complete_at: is_whole.then_some(now),
+            is_resumed: false,
         }
+    }
+
+    /// For a disk that [is still whole](is_still_whole).
+    pub fn resumed(now: Time, takings: &Takings) -> Self {
+        Self { complete_at: None, is_resumed: true, ..Self::new(now, takings, true) }
+    }
+
+    /// Whether it has yet to see totals from after its start, which an exact sum otherwise shows that it has.
+    pub fn awaits_totals(&self) -> bool {
+        self.is_resumed && self.complete_at < Some(self.doubt.at)
     }
 
     /// Payments up to now may have gone to another device.
@@ -126,6 +156,8 @@ impl TakingsEvidence {
 
     /// The sum has every payment that was final at this moment, which is since the doubt.
     pub fn exact_at(&self, takings: &Takings) -> Option<Time> {
-        self.complete_at.max(Some(self.doubt.at)).filter(|_| self.is_exact(takings) && !self.is_disputed)
+        self.complete_at
+            .max(Some(self.doubt.at))
+            .filter(|_| self.is_exact(takings) && !self.is_disputed && !self.awaits_totals())
     }
 }

@@ -28,6 +28,10 @@ const MARKS: Table<(), (DiskMark, Option<DiskMark>)> = Table::new(*TABLES.start(
 pub enum RunTable {
     Airtime = 0x52,
     AwakeSeats,
+    HeldEpochs,
+    HeldLeases,
+    WholeAccounts,
+    UnusedKeys,
 }
 
 pub const fn run_table<K, V>(table: RunTable) -> Table<K, V>

@@ -11,7 +11,7 @@ use harrow_charter::keys::{Secret, Words};
 use harrow_charter::{
     Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
 };
-use harrow_node::{Owner, open_account, open_seats};
+use harrow_node::{Owner, native, open_account, open_seats};
 
 use crate::draft::{Draft, HANDSETS, LINKS, LinkRow, MEMBERS, SETTINGS, SITES, SURVEY, Settings, SiteKind};
 use crate::error::{Placed, ScenarioError, demand};
@@ -187,6 +187,19 @@ impl Scenario {
                 .members
                 .iter()
                 .for_each(|&member| open_account(member, &mut writes));
+        }
+        writes
+    }
+
+    /// The same for a handset that keeps a mark, and on which its members have joined. It must be saved under that mark.
+    pub fn set_up_with_mark(&self, node: NodeId) -> Writes {
+        let mut writes = self.set_up(node);
+        if let Part::Handset(handset) = self.node(node).part {
+            self.charter
+                .handset(handset)
+                .members
+                .iter()
+                .for_each(|&member| native::open(member, &mut writes));
         }
         writes
     }

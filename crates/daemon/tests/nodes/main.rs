@@ -9,6 +9,7 @@ mod doors;
 mod exchanges;
 mod forged_backups;
 mod late_arrivals;
+mod marks;
 mod old_backups;
 mod old_requests;
 mod openings;

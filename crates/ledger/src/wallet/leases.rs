@@ -5,19 +5,27 @@
 //!
 //! 1. A lease is an order at the till's own account. It is chosen [after](Latest::after) all that earlier numbers hold, so
 //!    no two certified leases overlap.
-//! 2. Only the life that drew the order's mark holds the lease. That is never saved, so no copy of the disk holds it too.
-//! 3. The holder counts what it has given out, also in memory.
+//! 2. Only the life that drew the order's mark holds the lease. A life lasts through [resumed](crate::continuity) starts,
+//!    and no copy of the disk goes on with it.
+//! 3. The holder counts what it has given out, in the same write as the sale.
 
 use alloc::collections::BTreeMap;
 
+use harrow_base::Start;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{Amount, MemberId};
 use serde::{Deserialize, Serialize};
 
+use crate::continuity::{RunTable, run_table};
 use crate::papers::{Hour, Lease, Leased, Order, SaleNumber};
 use crate::rules::Seq;
 
+/// An hour, and a class of price.
+type Series = (Hour, u32);
+
 const LATEST: Table<MemberId, Latest> = Table::new(0x4e);
+/// The lease that is held, under `None`, and how many numbers of each hour and class it has given out.
+const HELD: Table<(MemberId, Option<Series>), (Lease, u32)> = run_table(RunTable::HeldLeases);
 
 /// These lanes are given out in turn, afresh in each term. Each further one belongs to one of the account's numbers.
 const SHARED_LANES: u32 = 16;
@@ -56,20 +64,24 @@ pub struct Leases {
     signed: Option<Order>,
     held: Option<Lease>,
     /// How many numbers of each hour and class it has given out under that lease.
-    given: BTreeMap<(Hour, u32), u32>,
+    given: BTreeMap<Series, u32>,
     /// The hour of the last sale that no lease covered, and how many such sales that hour has had.
     draws: (Hour, u32),
 }
 
 impl Leases {
-    pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
+    pub fn load(member: MemberId, disk: &Disk, start: Start) -> Result<Self, Damaged> {
         let latest = LATEST.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default();
-        Ok(Self { member, latest, signed: None, held: None, given: BTreeMap::new(), draws: (0, 0) })
+        let mut rows: BTreeMap<_, _> = HELD.load(disk)?;
+        rows.retain(|&(owner, _), _| owner == member && start == Start::Resume);
+        let held = rows.get(&(member, None)).map(|&(lease, _)| lease);
+        let given = rows.into_iter().filter_map(|((_, kind), (_, count))| Some((kind?, count))).collect();
+        Ok(Self { member, latest, signed: None, held, given, draws: (0, 0) })
     }
 
     /// The next leased number for a sale of this price. With none, the till draws one.
-    pub fn take_number(&mut self, hour: Hour, price: Amount) -> Option<SaleNumber> {
-        let Some(Lease { lane, .. }) = self.held.filter(|lease| lease.covers(hour)) else {
+    pub fn take_number(&mut self, writes: &mut Writes, hour: Hour, price: Amount) -> Option<SaleNumber> {
+        let Some(lease @ Lease { lane, .. }) = self.held.filter(|lease| lease.covers(hour)) else {
             self.draws = (hour, if self.draws.0 == hour { self.draws.1.saturating_add(1) } else { 1 });
             return None;
         };
@@ -77,6 +89,7 @@ impl Leases {
         let given = self.given.entry((hour, class)).or_default();
         let number = Leased { hour, class, ordinal: *given, lane }.number()?;
         *given += 1;
+        HELD.put(writes, &(self.member, Some((hour, class))), &(lease, *given));
         Some(number)
     }
 
@@ -106,6 +119,8 @@ impl Leases {
                 lane = lease.lane,
                 "the till holds a lease"
             );
+            self.given.keys().for_each(|&kind| HELD.remove(writes, &(self.member, Some(kind))));
+            HELD.put(writes, &(self.member, None), &(lease, 0));
             (self.held, self.given, self.draws) = (Some(lease), BTreeMap::new(), (0, 0));
         }
     }

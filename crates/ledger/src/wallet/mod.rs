@@ -11,6 +11,7 @@ mod deliveries;
 mod epoch;
 mod history;
 mod leases;
+pub mod native;
 mod payer;
 mod payments;
 mod proposer;

@@ -3,10 +3,12 @@
 //! The other models show that each number of an account is settled by one order, so here the account is a list. A life
 //! that is left alone for a while is an old image, and one that is never looked at again has crashed.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
+use harrow_base::Start;
 use harrow_base::disk::{Disk, Writes};
 use harrow_charter::{Amount, MemberId};
+use harrow_ledger::continuity::begin_run;
 use harrow_ledger::papers::{Deed, Hour, Lease, Mark, Order, SaleNumber};
 use harrow_ledger::wallet::Leases;
 
@@ -19,7 +21,7 @@ struct Life {
     /// These three are on its disk.
     next: usize,
     signed: Option<Order>,
-    saved: Leases,
+    rows: BTreeMap<Vec<u8>, Vec<u8>>,
     leases: Leases,
 }
 
@@ -32,7 +34,7 @@ struct World {
 
 impl Life {
     fn ask(&mut self, hour: Hour, mark: u32) {
-        if self.leases.clone().take_number(hour, Amount::ZERO).is_some() {
+        if self.leases.clone().take_number(&mut Writes::default(), hour, Amount::ZERO).is_some() {
             return;
         }
         (0..3).for_each(|_| _ = self.sell(hour));
@@ -45,7 +47,25 @@ impl Life {
     }
 
     fn sell(&mut self, hour: Hour) -> Option<SaleNumber> {
-        self.leases.take_number(hour, Amount::ZERO)
+        let mut writes = Writes::default();
+        let number = self.leases.take_number(&mut writes, hour, Amount::ZERO);
+        self.save(writes);
+        number
+    }
+
+    fn save(&mut self, writes: Writes) {
+        for (key, value) in writes.0 {
+            match value {
+                Some(value) => self.rows.insert(key, value),
+                None => self.rows.remove(&key),
+            };
+        }
+    }
+
+    fn start(&mut self, start: Start) {
+        let disk = Disk::from_iter(&self.rows);
+        self.leases = Leases::load(STALL, &disk, start).unwrap();
+        self.save(begin_run(&disk, start));
     }
 
     /// Moves on by one number, whose order it may not see.
@@ -55,11 +75,7 @@ impl Life {
             Some(order) => self.leases.note_settled(&mut writes, order),
             None => self.leases.note_unseen(&mut writes),
         }
-        if !writes.is_empty() {
-            let mut disk = Disk::new();
-            writes.apply_to(&mut disk);
-            self.saved = Leases::load(STALL, &disk).unwrap();
-        }
+        self.save(writes);
         (self.next, self.signed) = (self.next + 1, None);
     }
 }
@@ -67,14 +83,14 @@ impl Life {
 impl World {
     /// After so many starts that have each taken a lease in one hour.
     fn after(starts: u32) -> Self {
-        let leases = Leases::load(STALL, &Disk::new()).unwrap();
-        let life = Life { next: 0, signed: None, saved: leases.clone(), leases };
+        let leases = Leases::load(STALL, &Disk::new(), Start::Restart).unwrap();
+        let life = Life { next: 0, signed: None, rows: BTreeMap::new(), leases };
         let mut world = Self { account: Vec::new(), lives: vec![life], given: BTreeSet::new() };
         for start in 0..starts {
             world.lives[0].ask(HOURS[1], 100 + start);
             world.account.extend(world.lives[0].signed);
             world.read(0).unwrap();
-            world.lives[0].leases = world.lives[0].saved.clone();
+            world.lives[0].start(Start::Restart);
         }
         world
     }
@@ -83,7 +99,16 @@ impl World {
     fn read(&mut self, at: usize) -> Result<(), SaleNumber> {
         let life = &mut self.lives[at];
         life.pass(Some(&self.account[life.next]));
-        let mut numbers = [HOURS, HOURS].concat().into_iter().filter_map(|hour| life.sell(hour));
+        let mut numbers = Vec::from_iter(HOURS.into_iter().filter_map(|hour| life.sell(hour)));
+        // A life that resumes goes on just as it would have.
+        let mut resumed = life.clone();
+        resumed.start(Start::Resume);
+        for hour in HOURS {
+            let number = life.sell(hour);
+            assert_eq!(resumed.sell(hour), number);
+            numbers.extend(number);
+        }
+        let mut numbers = numbers.into_iter();
         numbers.find(|&number| !self.given.insert(number)).map_or(Ok(()), Err)
     }
 }
@@ -118,7 +143,9 @@ fn search(first: World, (lives, orders): (usize, usize), forgets_gaps: bool) -> 
                 }
             }
             if world.lives.len() < lives {
-                let copy = Life { leases: life.saved.clone(), ..life.clone() };
+                let mut copy = life.clone();
+                copy.start(Start::Restart);
+                copy.start(Start::Resume);
                 left.push_mut(world.clone()).lives.push(copy);
             }
         }

@@ -1,6 +1,6 @@
 //! The duty rule against a plain count of what was sent.
 
-use harrow_base::duty::{Duty, Reservation};
+use harrow_base::duty::Duty;
 use harrow_base::radio::Answer;
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::RelayId;
@@ -44,7 +44,8 @@ fn step_or_resume() -> impl Strategy<Value = Step> {
 fn play(steps: &[Step]) -> Vec<(Time, Duration)> {
     let (mut now, mut skew, mut sent) = (Time::from_secs(10), Duration::ZERO, Vec::new());
     let mut duty = Duty::new(&BAND, Start::Founding, now);
-    let mut saved = Reservation::UNUSED;
+    duty.reserve(now, Duration::ZERO);
+    let mut saved = duty.take_reservation().unwrap();
     for step in steps {
         match *step {
             Step::Send(airtime, seconds) => {

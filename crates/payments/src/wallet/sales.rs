@@ -57,7 +57,9 @@ impl Wallet {
         let is_first = !core::mem::replace(&mut purse.till.has_sales, true);
         let opened_on = turn.carrier.has_time().then(|| turn.date());
         let number = (terms.number_of_request())
-            .or_else(|| purse.payer.take_sale_number(Leased::hour_of(opened_on?), terms.amount))
+            .or_else(|| {
+                purse.payer.take_sale_number(&mut turn.context(), Leased::hour_of(opened_on?), terms.amount)
+            })
             .unwrap_or_else(|| SaleNumber::drawn(turn.dice.random()));
         let SaleTerms { id, seller, amount, customer, note } = terms;
         let (customer, novelty) = customer.unzip();

@@ -32,7 +32,7 @@ impl Wallet {
 
     /// The member is looking at the balance, which lacks whatever a replacement has done.
     pub fn note_balance_shown(&mut self, turn: &mut Turn, member: MemberId) {
-        self.with_purse(turn, member, |purse, turn| purse.note_balance_shown(turn.now));
+        self.with_purse(turn, member, |purse, turn| purse.note_balance_shown(turn));
     }
 
     fn with_purse(&mut self, turn: &mut Turn, member: MemberId, act: impl FnOnce(&mut Purse, &mut Turn)) {

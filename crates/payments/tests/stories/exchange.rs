@@ -413,7 +413,15 @@ impl Exchange {
         self.switch_on(node);
     }
 
+    /// As a device does whose mark proves that disk current.
+    pub fn resume_from(&mut self, member: MemberId, disk: Disk) {
+        self.disks.insert(handset(member), disk);
+        self.boot(handset(member), Start::Resume);
+    }
+
     fn boot(&mut self, node: Address, start: Start) {
+        let disk = self.disks.entry(node).or_default();
+        harrow_ledger::continuity::begin_run(disk, start).apply_to(disk);
         let disk = self.disks.entry(node).or_default().clone();
         let moved_keys = self.moved_keys.clone();
         let machine = self.with_turn(node, |turn| match node {

@@ -25,7 +25,7 @@ const REQUEST: RequestId = RequestId(1);
 const NO_TAKINGS: TakingsBounds = TakingsBounds { at_least: 0, at_most: Some(0) };
 
 fn restarted(cx: &mut Context, disk: &Disk) -> Payer {
-    Payer::load(cx, ANN, secret(ANN), false, disk, true).unwrap()
+    Payer::load(cx, ANN, secret(ANN), false, disk, Start::Restart).unwrap()
 }
 
 /// All that has been written so far.
@@ -41,7 +41,7 @@ fn key_in(payer: &mut Payer, cx: &mut Context) {
 
 /// Ann's first handset, which has signed its first payment.
 fn with_an_order(cx: &mut Context) -> Payer {
-    let mut payer = Payer::load(cx, ANN, secret(ANN), false, &Disk::new(), false).unwrap();
+    let mut payer = Payer::load(cx, ANN, secret(ANN), false, &Disk::new(), Start::Founding).unwrap();
     key_in(&mut payer, cx);
     payer.sign_request(cx, NO_TAKINGS).unwrap();
     payer

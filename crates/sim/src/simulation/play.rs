@@ -94,6 +94,7 @@ impl<W: Watcher> Simulation<'_, W> {
             Prank::LieAboutTime(seconds) => station.lie_about_time(seconds),
             Prank::Skew(seconds) => station.extra_skew_s = seconds,
             Prank::Task(task) => self.play_task(id, task),
+            Prank::Look => self.look(id),
             Prank::Refresh => self.press(id, Handset::refresh_charter),
             Prank::CallRoll(member) => self.press(id, |handset, now| handset.call_roll(member, now)),
             Prank::AskAsGuest(member, relay) => {
@@ -106,6 +107,13 @@ impl<W: Watcher> Simulation<'_, W> {
             Prank::Refit => self.refit(id),
             Prank::Sell(offer) => self.sell(id, offer),
             Prank::Refund { seller, customer } => self.refund(id, seller, customer),
+        }
+    }
+
+    pub(super) fn look(&mut self, id: NodeId) {
+        let Part::Handset(handset) = self.scenario.node(id).part else { return };
+        for &member in self.scenario.charter.handset(handset).members {
+            self.press(id, |handset, now| handset.note_balance_shown(member, now));
         }
     }
 

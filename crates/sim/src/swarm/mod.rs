@@ -256,6 +256,7 @@ impl Trial {
         dice.set_stream(4);
         let share = if dice.random() { 1.0 } else { 0.5 };
         self.mischief.marked = self.scenario.node_ids().filter(|_| dice.random_bool(share)).collect();
+        pranks::add_looks(&self.scenario, self.coin_at, &mut self.mischief, &mut dice);
         self
     }
 

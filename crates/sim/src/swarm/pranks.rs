@@ -55,6 +55,31 @@ pub fn draw(scenario: &Scenario, peace: Time, dice: &mut Dice) -> Mischief {
     }
 }
 
+/// A resumed handset has its balance checked only once that is looked at. Members do so after some starts, and after the last.
+pub fn add_looks(scenario: &Scenario, peace: Time, mischief: &mut Mischief, dice: &mut Dice) {
+    let is_start = |it: &&Event| {
+        it.at < peace && matches!(it.action, Action::On(_) | Action::Resume(_) | Action::Recover(_))
+    };
+    for &node in mischief.marked.iter().filter(|&&node| !scenario.is_relay(node)) {
+        let events = scenario.events.iter().filter(is_start).filter(|it| it.action.node() == Some(node));
+        let reboots = mischief.pranks.iter().filter(|&&(_, it, prank)| (it, prank) == (node, Prank::Reboot));
+        let starts = Vec::from_iter(events.map(|it| it.at).chain(reboots.map(|it| it.0)).chain([Time::ZERO]));
+        let last = starts.iter().max().copied();
+        for at in starts {
+            let delay =
+                Duration::from_secs(*[1, 60, 1800].choose(dice).expect("there are delays to choose from"));
+            if Some(at) == last || dice.random() {
+                mischief.pranks.push((
+                    at + if Some(at) == last { delay } else { delay / 10 },
+                    node,
+                    Prank::Look,
+                ));
+            }
+        }
+    }
+    mischief.pranks.sort_by_key(|&(at, ..)| at);
+}
+
 /// The clones that are destroyed in the end, since a cheat's own payment may well stay pending for ever.
 fn cheats(scenario: &Scenario, storm: &[Event]) -> Vec<NodeId> {
     let is_cheat = |&node: &NodeId| {

@@ -53,7 +53,8 @@ impl Payer {
         // A request whose order may have a certificate is never signed again.
         requests.iter().for_each(|&request| self.payments.move_to(cx, request, Stage::Lapsing));
         BYPASSES.put(cx.writes, &self.member, bypass);
-        (self.held, self.bypass) = (None, Some(bypass.clone()));
+        self.held.end(cx.writes);
+        self.bypass = Some(bypass.clone());
         let account = Account {
             next: self.account.next + 1,
             spent: self.account.spent + bypass.held(),

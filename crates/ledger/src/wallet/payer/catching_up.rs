@@ -147,7 +147,7 @@ impl Payer {
         news.may_hide_refunds |= self.account.epoch == Epoch::First;
         news.has_skipped = true;
         self.past.note_unlisted(cx, self.account.next..next);
-        self.held = None;
+        self.held.end(cx.writes);
         let (spent, epoch) = (self.account.spent, Epoch::Unknown);
         self.move_on(cx, Account { next, spent, epoch, last_was_foreign: true, ..Account::default() });
         self.suspect_lag();

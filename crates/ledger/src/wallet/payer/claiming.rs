@@ -1,4 +1,4 @@
-//! Reading before writing, once for each start, as a leader does in Multi-Paxos.
+//! Reading before writing, once for each start that may have forgotten, as a leader does in Multi-Paxos.
 //!
 //! The device may have forgotten a half-done order, and a second at that number could split the votes. So it first claims a
 //! round there. Five witnesses back the claim only if none of them has voted, which shuts out all that was signed before,
@@ -22,10 +22,10 @@ impl Payer {
         if !self.is_open_number_free() || self.is_unlocking() {
             return;
         }
-        self.held = None;
+        self.held.end(cx.writes);
         #[cfg(feature = "lying")]
         if self.skips_claims {
-            return self.held = Some(Epoch::First);
+            return self.held.begin(cx.writes, Epoch::First, self.account.next);
         }
         let first = first_round(self.member, cx.charter);
         let round = self.account.round.saturating_add(1).max(first);
@@ -49,7 +49,7 @@ impl Payer {
         let Some(claim) = self.claim.take_if(|claim| certificate.backed().any(|(_, it)| it == claim)) else {
             return false;
         };
-        (self.held, self.bound_until) = (Some(Epoch::Claimed(claim.seq, claim.round)), claim.seq);
+        self.held.begin(cx.writes, Epoch::Claimed(claim.seq, claim.round), claim.seq);
         self.set_state(DeviceState::Current);
         self.retitle(cx, Title::at_head);
         self.account.claimed = Some(Certificate::clone(&certificate));
@@ -59,25 +59,19 @@ impl Payer {
 
     /// Whether it must [claim](Self::claim) before it can choose an order.
     pub fn lacks_epoch(&self) -> bool {
-        self.held.is_none() && !self.is_unlocking()
+        self.held.epoch().is_none() && !self.is_unlocking()
     }
 
     /// Whether it should settle the open number even with nothing to pay: its claim has failed, or it owes an order.
     pub fn owes_fence(&self) -> bool {
-        self.is_unlocking() || self.held.is_some() && self.owes_order()
+        self.is_unlocking() || self.held.epoch().is_some() && self.owes_order()
     }
 
     /// For a request that is about to join the line. The order of a guest or of a takeover says that it is one in its id.
-    pub(super) fn bind(&mut self) -> Binding {
+    pub(super) fn bind(&mut self, cx: &mut Context) -> Binding {
         let upkeep = self.chain().filter(|order| !order.is_for_request()).count();
         let seq = self.account.next
             + (upkeep + self.payments.line().len() + self.payments.lapsing().count()) as Seq;
-        match self.held {
-            Some(epoch) if seq >= self.bound_until && matches!(self.tenancy(), Tenancy::Holds(_)) => {
-                self.bound_until = seq + 1;
-                Binding::Slot(epoch, seq)
-            }
-            _ => Binding::Id,
-        }
+        if matches!(self.tenancy(), Tenancy::Holds(_)) { self.held.bind(cx.writes, seq) } else { Binding::Id }
     }
 }

@@ -185,7 +185,7 @@ impl Payer {
             Tenancy::Holds(_) => {}
             // A takeover is the first order of an epoch, so that no other disk can sign the same.
             Tenancy::TakingOver => {
-                self.held = None;
+                self.held.end(cx.writes);
                 self.device.fall_behind();
             }
             Tenancy::StoodDown => self.hold_doubtful(cx, Elsewhere::Unknown),

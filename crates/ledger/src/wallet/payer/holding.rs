@@ -58,7 +58,8 @@ impl Payer {
         // The device is then as if it had started on a backup from before it signed, and must claim.
         let is_signed = self.payments.line().take(self.chain().count()).any(|(it, _)| it == request);
         if is_signed && self.account.signed.is_some_and(|it| it.is_for_request()) {
-            (self.held, self.phase) = (None, None);
+            self.held.end(cx.writes);
+            self.phase = None;
             self.account.forget_signed();
             self.save(cx);
         }

@@ -8,8 +8,8 @@ use crate::wallet::Context;
 
 impl Payer {
     /// See [`Leases::take_number`](crate::wallet::Leases::take_number).
-    pub fn take_sale_number(&mut self, hour: Hour, price: Amount) -> Option<SaleNumber> {
-        self.leases.take_number(hour, price)
+    pub fn take_sale_number(&mut self, cx: &mut Context, hour: Hour, price: Amount) -> Option<SaleNumber> {
+        self.leases.take_number(cx.writes, hour, price)
     }
 
     pub fn wants_lease(&self) -> bool {

@@ -5,7 +5,7 @@
 //! - It only ever signs at the first number that it has not seen settled. If that number is in fact taken,
 //!   the ward answers with the certificate, and the device moves on by one (`settling.rs`). One that is far behind reads
 //!   the history (`catching_up.rs`).
-//! - It chooses an order for a direct round only while it holds an [`Epoch`], which takes a certified claim after every start
+//! - It chooses an order for a direct round only while it holds an [`Epoch`], which takes a certified claim after every start that is not resumed
 //!   (`claiming.rs`). So no two devices split such a round.
 //! - If the ward is locked on something else, it opens a later round and hears five reports (`rounds.rs`).
 //! - Once a request is on disk as pending, only a certificate ends it: a payment, or a void that bears its
@@ -32,8 +32,8 @@ mod tracing;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_base::{RequestId, Start};
 use harrow_charter::keys::{AgreementKey, Secret};
 use harrow_charter::{Amount, Charter, MemberId};
 use rand::Rng;
@@ -50,6 +50,7 @@ pub use self::settling::Settled;
 pub use self::signing::Verdict;
 pub use self::terms::{Inquiry, TakingsBounds};
 pub(super) use self::tracing::Trace;
+use super::epoch::HeldEpoch;
 use super::payments::{Payments, Stage};
 use super::receipts::ReceiptTags;
 use super::{Binding, Context, Deliveries, Epoch, HistoryReader, Leases, Outcome, Purchase, Receipted};
@@ -128,10 +129,7 @@ pub struct Payer {
     device: Device,
     /// The claim that awaits its certificate.
     claim: Option<Order>,
-    /// The epoch that this run holds. It is never saved, so no copy of the disk can hold it too.
-    held: Option<Epoch>,
-    /// Requests may have been bound to the numbers of that epoch before this one.
-    bound_until: Seq,
+    held: HeldEpoch,
     /// The mark of the latest order since the start that stands for no request.
     fence_mark: Option<u32>,
     #[cfg(feature = "lying")]
@@ -139,15 +137,19 @@ pub struct Payer {
 }
 
 impl Payer {
-    /// `is_restart` unless the account is known never to have been used.
     pub fn load(
         cx: &mut Context,
         member: MemberId,
         secret: Secret,
         is_guest: bool,
         disk: &Disk,
-        is_restart: bool,
+        start: Start,
     ) -> Result<Self, Damaged> {
+        let (is_restart, mut held) =
+            (start != Start::Founding || is_guest, HeldEpoch::load(member, disk, start)?);
+        if !is_restart {
+            held.begin(cx.writes, Epoch::First, 0);
+        }
         let saved = ACCOUNTS.load::<BTreeMap<_, _>>(disk)?.remove(&member);
         let payments = Payments::load(member, disk)?;
         let bypass = bypassing::load_bypass(member, disk)?;
@@ -164,7 +166,7 @@ impl Payer {
             false => load_title(member, disk)?,
         };
         let state = match saved {
-            _ if !is_restart => DeviceState::Current,
+            _ if held.epoch().is_some() => DeviceState::Current,
             None if payments.first_in_line().is_none() => DeviceState::Blank,
             _ => DeviceState::Claiming,
         };
@@ -179,7 +181,7 @@ impl Payer {
             secret,
             found: own_rows(member, catching_up::FOUND.load(disk)?),
             past: Past::load(member, disk)?,
-            leases: Leases::load(member, disk)?,
+            leases: Leases::load(member, disk, start)?,
             reader: None,
             tracer: None,
             phase: None,
@@ -189,8 +191,7 @@ impl Payer {
             inquiry: Inquiry::default(),
             device: Device::load(member, disk, title, state)?,
             claim: None,
-            held: (!is_restart).then_some(Epoch::First),
-            bound_until: 0,
+            held,
             fence_mark: None,
             #[cfg(feature = "lying")]
             skips_claims: false,
@@ -221,7 +222,7 @@ impl Payer {
         let mark = cx.dice.random();
         let stage =
             is_refused.then_some(Stage::Done(Outcome::Refused)).or(self.first_stage(&purchase, false));
-        let binding = if stage.is_some() || is_in_doubt { Binding::Id } else { self.bind() };
+        let binding = if stage.is_some() || is_in_doubt { Binding::Id } else { self.bind(cx) };
         self.take(cx, request, purchase, mark, binding);
         // A refusal is saved with the request itself, so no backup can hold one without the other.
         if let Some(stage) = stage {

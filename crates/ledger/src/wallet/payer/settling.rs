@@ -44,7 +44,7 @@ impl Payer {
         // A repeated request has the mark that it had in a forgotten life.
         let is_of_this_run = |request, keyed: &Keyed| {
             self.payments.is_fresh(keyed)
-                && (keeps_epoch && self.held.is_some() || !keyed.may_be_repeat(request))
+                && (keeps_epoch && self.held.epoch().is_some() || !keyed.may_be_repeat(request))
         };
         let known =
             self.request_for(&order).map(|(request, keyed)| (request, is_of_this_run(request, keyed)));
@@ -69,7 +69,7 @@ impl Payer {
         let passed = if !order.takes_over() {
             (is_foreign && !order.is_from_guest()).then_some(Passed::Forgotten)
         } else if keeps_epoch {
-            (self.held.is_some() || bears_fence_mark).then_some(Passed::OwnTakeover(order.seq))
+            (self.held.epoch().is_some() || bears_fence_mark).then_some(Passed::OwnTakeover(order.seq))
         } else {
             Some(Passed::Takeover)
         };
@@ -78,7 +78,9 @@ impl Payer {
         } else if is_fresh && order.mark.is_some() && !self.is_blank() {
             self.set_state(DeviceState::Current);
         }
-        self.held = self.held.filter(|_| keeps_epoch);
+        if !keeps_epoch {
+            self.held.end(cx.writes);
+        }
         // Whoever signed it may be gone, so any device that is shown a payment's certificate sees it to the payee.
         if let Some(certificate) = order.payment().and(certificate) {
             self.owe(cx, request, order, certificate);

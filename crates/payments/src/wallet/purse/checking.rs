@@ -6,7 +6,7 @@
 use harrow_base::Time;
 use harrow_charter::keys::AgreementKey;
 use harrow_charter::{Address, MemberId, Urgency};
-use harrow_ledger::balance::{AccountEvidence, checked_at};
+use harrow_ledger::balance::{AccountEvidence, TakingsEvidence, checked_at, note_whole};
 use harrow_ledger::wallet::Payer;
 
 use super::shared_fence::has_large_market;
@@ -24,12 +24,22 @@ pub(super) struct AccountCheck {
     signed_at: Time,
     /// The last amendment that brought the member back after they had left.
     returned_by: Option<u32>,
+    /// The disk is known to have forgotten nothing of the account, and says so for the next run.
+    is_whole: bool,
+    /// An earlier run knew that, so nothing is asked until the balance is wanted.
+    is_put_off: bool,
 }
 
 impl AccountCheck {
     pub fn new(turn: &Turn, member: MemberId) -> Self {
         let returned_by = turn.charter.returns().remove(&member);
-        Self { evidence: AccountEvidence::default(), signed_at: Time::ZERO, returned_by }
+        Self {
+            evidence: AccountEvidence::default(),
+            signed_at: Time::ZERO,
+            returned_by,
+            is_whole: false,
+            is_put_off: false,
+        }
     }
 
     pub fn note_signing(&mut self, now: Time) {
@@ -50,17 +60,55 @@ impl AccountCheck {
         }
     }
 
-    /// For the member's own handset, after a start.
+    /// After a start from a disk that is still whole.
+    pub fn resume(&mut self, now: Time, till: &mut Till) {
+        self.evidence.doubt(now);
+        (self.is_whole, self.is_put_off, till.checker.standing) = (true, true, Standing::Unchecked);
+        till.drawers.iter_mut().for_each(|it| it.evidence = TakingsEvidence::resumed(now, &it.held));
+    }
+
+    pub fn is_put_off(&self) -> bool {
+        self.is_put_off
+    }
+
+    /// Begins the check that was put off, if any.
+    pub fn want(&mut self, turn: &Turn, payer: &Payer, till: &mut Till) {
+        if core::mem::take(&mut self.is_put_off) && payer.is_holder() {
+            Self::ask(turn, payer, till, turn.now);
+        }
+    }
+
+    /// Saves whether the disk is whole. A check shows that it is, and any cause for doubt ends that.
+    pub fn review(&mut self, turn: &mut Turn, payer: &Payer, till: &mut Till) {
+        let is_in_doubt = || {
+            !payer.is_holder()
+                || payer.doubts_disk()
+                || !till.is_whole()
+                || till.checker.standing == Standing::InDoubt
+        };
+        let is_whole = (self.is_whole || self.checked_at(payer, till).is_some()) && !is_in_doubt();
+        if core::mem::replace(&mut self.is_whole, is_whole) != is_whole {
+            note_whole(till.member, is_whole, turn.writes());
+        }
+        if !is_whole {
+            self.want(turn, payer, till);
+        }
+    }
+
+    /// For the member's own handset, after any other start.
     pub fn begin(&mut self, turn: &Turn, payer: &Payer, till: &mut Till, not_before: Time) {
         self.evidence.doubt(turn.now);
+        till.checker.standing = if till.is_known_stale { Standing::InDoubt } else { Standing::Unchecked };
+        Self::ask(turn, payer, till, not_before);
+    }
+
+    fn ask(turn: &Turn, payer: &Payer, till: &mut Till, not_before: Time) {
         let members = &turn.charter.ward(turn.charter.member(till.member).ward).members;
         let limits: i128 = members.iter().map(|&it| i128::from(turn.charter.member(it).credit_limit)).sum();
         let is_low = (payer.credit_left(turn.charter) * members.len() as i128) as f64
             <= limits as f64 * LOW_CREDIT_SHARE;
         let is_pressing = is_low || till.is_known_stale || till.has_sales;
-        let checker = &mut till.checker;
-        checker.standing = if till.is_known_stale { Standing::InDoubt } else { Standing::Unchecked };
-        let query = checker.want(if is_pressing { Demand::Fresh } else { Demand::Routine }, not_before);
+        let query = till.checker.want(if is_pressing { Demand::Fresh } else { Demand::Routine }, not_before);
         // The member has just recovered the account, and its balance is wrong until the answer comes.
         if till.is_known_stale {
             query.hurry(not_before);

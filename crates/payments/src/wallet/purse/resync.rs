@@ -26,7 +26,7 @@ impl Purse {
 
     /// Only the holder's balance is ever checked, so no other device waits for that.
     pub(in crate::wallet) fn is_checking(&self) -> bool {
-        self.payer.is_holder() && !self.is_checked()
+        self.payer.is_holder() && !self.account_check.is_put_off() && !self.is_checked()
     }
 
     /// Whether the disk is known to lack no order of the account.
@@ -41,8 +41,12 @@ impl Purse {
         }
     }
 
-    pub(in crate::wallet) fn note_balance_shown(&mut self, now: Time) {
-        self.watch.note_shown(now);
+    pub(in crate::wallet) fn note_balance_shown(&mut self, turn: &Turn) {
+        if self.account_check.is_put_off() {
+            self.account_check.want(turn, &self.payer, &mut self.till);
+        } else {
+            self.watch.note_shown(turn.now);
+        }
     }
 
     pub(super) fn follow_tenancy(&mut self, turn: &Turn) {

@@ -28,6 +28,11 @@ impl Watch {
         Self { answered_at: now, query: None, hinted_at: None }
     }
 
+    /// A till takes payments with nobody looking at it, so it asks after every start.
+    pub fn resume(&mut self, now: Time, till: &Till) {
+        self.query = till.has_sales.then(|| Query::at(now));
+    }
+
     pub fn due(&self) -> Option<Time> {
         self.query.map(|query| query.due)
     }

@@ -64,6 +64,20 @@ fn two_sales_of_one_price_are_told_apart_though_no_link_arrives() {
     assert_eq!(verdicts(&mut exchange, [&first, &second]), [Some(false), Some(true)]);
 }
 
+#[test]
+fn a_resumed_till_keeps_its_lease_and_goes_on_counting() {
+    let mut exchange = Exchange::new();
+    let first = sell_under_lease(&mut exchange);
+    exchange.resume_from(VENDOR, exchange.copy_disk(VENDOR));
+    let second = sell(&mut exchange);
+    assert_eq!(lane(&second), lane(&first));
+    assert_ne!(second.number, first.number);
+    // A start that proves nothing ends the lease for the resumed ones after it too.
+    exchange.switch_on(handset(VENDOR));
+    exchange.resume_from(VENDOR, exchange.copy_disk(VENDOR));
+    assert_eq!(sell(&mut exchange).number.leased(), None);
+}
+
 /// Both run from one image, and ring up the same price in the same hour. Ann links one payment to a sale at each.
 #[test]
 fn two_copies_of_a_disk_never_give_out_one_number() {
