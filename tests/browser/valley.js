@@ -2,7 +2,7 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, renameSync, writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
@@ -14,6 +14,7 @@ import { PNG } from "pngjs";
 export { expect };
 
 export const PROGRAM = process.env.HARROW ?? fileURLToPath(new URL("../../target/debug/harrow", import.meta.url));
+const FAKETIME = "/usr/$LIB/faketime/libfaketimeMT.so.1";
 const WIDTHS = { desktop: { width: 1200, height: 760 }, phone: { width: 375, height: 700 } };
 
 /** A formula to a spreadsheet, markup to a page, and more of a query to an address. */
@@ -61,8 +62,18 @@ export async function addressOf(demo) {
 export const test = base.extend({
   demoOptions: [["--quiet", "--speed", "10", "--visitor", MALLORY], { option: true }],
 
-  async valley({ context, demoOptions }, use) {
-    const demo = spawn(PROGRAM, ["demo", ...demoOptions], { stdio: ["ignore", "pipe", "inherit"] });
+  /** With this, `valley.leapTo(date)` sets every clock of the valley. It needs libfaketime. */
+  leaps: [false, { option: true }],
+
+  async valley({ context, demoOptions, leaps }, use, info) {
+    const offsetFile = info.outputPath("offset");
+    const leapTo = (date) => {
+      writeFileSync(`${offsetFile}.new`, `+${Math.round((date - Date.now()) / 1000)}`);
+      renameSync(`${offsetFile}.new`, offsetFile);
+    };
+    if (leaps) leapTo(Date.now());
+    const faked = { LD_PRELOAD: FAKETIME, FAKETIME_TIMESTAMP_FILE: offsetFile, FAKETIME_CACHE_DURATION: "1", FAKETIME_DONT_FAKE_MONOTONIC: "1", NO_FAKE_STAT: "1" };
+    const demo = spawn(PROGRAM, ["demo", ...demoOptions], { stdio: ["ignore", "pipe", "inherit"], env: { ...process.env, ...(leaps && faked) } });
     const [ended, link, wrongs] = [once(demo, "exit"), await addressOf(demo), []];
     demo.stdout.resume();
     context.on("weberror", (thrown) => wrongs.push(thrown.error().stack));
@@ -74,6 +85,7 @@ export const test = base.extend({
     await use({
       link,
       handset,
+      leapTo,
       mischief: async (order) => expect((await call(link, "/v1/mischief", order)).status).toBe(200),
       words: async (name) => (await handset(name)).members.find((member) => member.name === name).words,
       api: async (name, ...request) => call((await handset(name)).link, ...request),

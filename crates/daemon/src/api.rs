@@ -5,6 +5,7 @@
 
 pub mod account;
 pub mod backups;
+pub mod bills;
 pub mod blank;
 mod changes;
 mod code;
@@ -17,6 +18,7 @@ pub mod locks;
 pub mod lodger;
 pub(crate) mod muting;
 pub mod names;
+pub mod pay_sheet;
 mod phone_guard;
 pub mod phones;
 mod problem;
@@ -26,6 +28,7 @@ mod refunds;
 pub mod relay;
 pub(crate) mod requests;
 mod sales;
+pub mod standing;
 mod statement;
 pub mod steward;
 mod tenure;

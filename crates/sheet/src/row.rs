@@ -15,6 +15,11 @@ pub struct Row<'a> {
 }
 
 impl Row<'_> {
+    /// In the file, from 1.
+    pub fn line(&self) -> usize {
+        self.line
+    }
+
     pub fn optional(&self, column: Column) -> String {
         self.sheet.place_of(column).and_then(|place| self.cells.get(place)).unwrap_or_default().into()
     }

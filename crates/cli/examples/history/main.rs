@@ -118,7 +118,8 @@ async fn measure_pages(handset: &Handset, stall: &Stall, size: Size) -> Result<(
     let (sale, search) = (format!("sales/{}", size.takings), format!("till?limit=20&search={name}"));
     let (receipt, paid) = (format!("receipt?payer={name}&seq=7"), format!("payments?payee={name}"));
     let fixed = ["account", "recent", "statement?limit=6", "statement?limit=50&search=m1", "till?limit=20"];
-    for path in fixed.into_iter().chain([&search, &sale, &receipt, "payments/1", &paid]) {
+    let monthly = ["statement?limit=50&first_day=2020-01-01", "statement?limit=50&find=3.20", "bills"];
+    for path in fixed.into_iter().chain(monthly).chain([&search, &sale, &receipt, "payments/1", &paid]) {
         handset.measure_get(&format!("GET /v1/{path}"), &format!("/v1/{path}")).await?;
     }
     let conversation = format!("last=200&with={name}");

@@ -2,6 +2,7 @@
 
 pub mod handset;
 mod keeping;
+mod monthly;
 mod pairing;
 mod paying;
 mod selling;
@@ -20,6 +21,8 @@ pub enum Command {
     Paying(paying::Command),
     Statement(statement::Args),
     #[command(flatten)]
+    Monthly(monthly::Command),
+    #[command(flatten)]
     Texting(texting::Command),
     #[command(flatten)]
     Selling(selling::Command),
@@ -36,6 +39,7 @@ pub fn run(command: Command) -> Result<()> {
         match command {
             Command::Paying(command) => paying::run(command).await,
             Command::Statement(args) => statement::run(args).await,
+            Command::Monthly(command) => monthly::run(command).await,
             Command::Texting(command) => texting::run(command).await,
             Command::Selling(command) => selling::run(command).await,
             Command::Keeping(command) => keeping::run(command).await,

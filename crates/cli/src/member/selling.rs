@@ -158,7 +158,7 @@ fn refund(refund: &Refund) -> String {
     payment(&refund.payment) + remark
 }
 
-fn sale(sale: &Sale) -> String {
+pub fn sale(sale: &Sale) -> String {
     let (customer, id, seq) = (
         sale.customer.as_deref().unwrap_or("anyone"),
         sale.id.unwrap_or_default(),

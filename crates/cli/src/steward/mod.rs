@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod directory;
+mod dues;
 pub mod found;
 mod growth;
 pub mod keys;
@@ -195,6 +196,7 @@ enum Command {
         desk: Handset,
     },
     Report(report::Args),
+    Dues(dues::Args),
     /// After a handover, save the audits, the notices and the list of those yet to join, for the new steward
     Records {
         file: PathBuf,
@@ -257,6 +259,7 @@ async fn work(command: Command) -> Result<()> {
         Command::Opening { listed, name, desk, .. } => {
             desk.post("/v1/steward/opening", &Reassignment { listed, member: name }, wording::entry).await
         }
+        Command::Dues(args) => dues::run(args).await,
         Command::Report(args) => report::run(args).await,
         Command::Audits { journal: None, dates, desk, .. } => {
             ensure!(!dates.is_given(), "dates choose what a journal holds: add --journal FILE");

@@ -34,11 +34,13 @@ const CANNOT_TELL: &str = "the last try was interrupted, so it may or may not ha
 const KEY_TAKEN: &str = "that Idempotency-Key was used for something else: use a new one";
 
 /// The routes that are run again for a repeat. Every other is recorded.
-const RUN_AGAIN: [&str; 17] = [
+const RUN_AGAIN: [&str; 19] = [
     // These bear or name an `id`, which is saved with what they do. A repeat tells how that stands now.
     "/v1/payments",
     "/v1/payments/{id}/confirm",
     "/v1/payments/{id}/release",
+    "/v1/pay-sheet",
+    "/v1/bills",
     "/v1/refunds",
     "/v1/sales",
     "/v1/sales/{id}/cancel",

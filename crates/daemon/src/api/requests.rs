@@ -9,16 +9,16 @@ use harrow_charter::Amount;
 use harrow_node::pairing::Sale;
 use harrow_node::{Handset, IdempotencyKey, Text};
 
-use super::Problem;
+use super::sales::wording;
 use super::texts::key_in_text;
 use super::till::{load_sales, till_of};
+use super::{Problem, bills};
 use crate::driver::{Handle, Turn};
-use crate::money;
 
 /// In a rush there is always news, and each look reads all the sales.
 const LOOK_GAP: Duration = Duration::from_secs(3);
 
-/// Twice a sale's life, since its request may have been late. After that the customer has no button.
+/// Twice a sale's life, since its request may have been late. After that the customer has no button, unless it is a bill.
 const NEWS_LIFE: Duration = Duration::from_secs(24 * 3600);
 
 /// Looks at the start, and after any news. It keeps no state, so a crash loses no text.
@@ -38,22 +38,25 @@ pub(crate) fn watch(handset: Handle<Handset>) -> std::io::Result<()> {
 }
 
 fn tell_customers(turn: Turn<Handset>) -> Result<(), Problem> {
-    let sales = load_sales(&turn)?;
+    let (sales, bills) = (load_sales(&turn)?, bills::load(&turn)?);
+    let is_recent = |at| turn.now.since(at) <= NEWS_LIFE;
     let is_asking = |sale: &&Sale| {
-        sale.customer.is_some() && sale.is_open() && turn.now.since(sale.opened_at) <= NEWS_LIFE
+        sale.customer.is_some() && sale.is_open() && (is_recent(sale.opened_at) || bills.contains(&sale.id))
     };
     let asking = Vec::from_iter(sales.iter().filter(is_asking));
     let numbers = BTreeSet::from_iter(asking.iter().map(|sale| sale.number));
     // What each payer has paid for each sale.
-    let mut paid = BTreeMap::<_, Vec<_>>::new();
+    let (mut paid, mut lately_paid) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
     for seller in BTreeSet::from_iter(asking.iter().map(|sale| sale.seller)) {
         let till =
             till_of(&turn, seller, sales.clone(), |_, sale| sale.is_some_and(|it| numbers.contains(&it)))?;
         till.paid
             .iter()
             .for_each(|it| paid.entry(it.for_id).or_default().push((it.taking.payer, it.taking.amount)));
+        lately_paid
+            .extend(till.paid.iter().filter(|it| is_recent(it.taking.received_at)).map(|it| it.for_id));
     }
-    for sale in asking {
+    for sale in asking.into_iter().filter(|sale| lately_paid.contains(&Some(sale.id))) {
         let (Some(recipient), Some(parts)) = (sale.customer, paid.get(&Some(sale.id))) else { continue };
         let sum = |is_own: bool| {
             let parts = parts.iter().filter(|&&(payer, _)| (payer == recipient) == is_own);
@@ -63,17 +66,13 @@ fn tell_customers(turn: Turn<Handset>) -> Result<(), Problem> {
         };
         if sum(false) > 0 && !turn.node.charter().has_left(recipient) && sum(true) < sale.amount.hundredths()
         {
-            let text = Text { sender: sale.seller, recipient, body: words(sale, sum(false)) };
+            let part = Amount::try_from(sum(false)).unwrap_or(sale.amount);
+            let text =
+                Text { sender: sale.seller, recipient, body: wording(sale, false).paid_by_others(part) };
             write_once(Turn { node: &mut *turn.node, ..turn }, sale.id, text);
         }
     }
     Ok(())
-}
-
-/// The pages know these words.
-fn words(sale: &Sale, by_others: u64) -> String {
-    let part = money::show(Amount::try_from(by_others).unwrap_or(sale.amount));
-    format!("Someone else has paid {part} of {} (sale {})", money::show(sale.amount), sale.number.0)
 }
 
 /// Its id comes from the sale and the words, so each look, and each disk, writes the same text.

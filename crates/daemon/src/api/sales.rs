@@ -9,6 +9,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::Amount;
+use harrow_member::requests::Asked;
 use harrow_node::pairing::Sale;
 use harrow_node::{Handset, NOTE_BYTES_MAX, Novelty, SALES_KEPT, SaleTerms, Text};
 use serde::Deserialize;
@@ -17,7 +18,7 @@ use super::forms::{self, NewSale, SaleForms};
 use super::handset::{amount, taken};
 use super::texts::key_in_text;
 use super::till::{key_is_gone, load_sales, repeats, sells_only, till_of};
-use super::{Caller, Household, Problem, Reply};
+use super::{Caller, Household, Problem, Reply, bills};
 use crate::driver::Turn;
 use crate::money;
 
@@ -33,7 +34,10 @@ pub fn routes() -> Router<Arc<Household>> {
 }
 
 async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Reply<forms::Sale> {
-    let Json(form) = form?;
+    open(caller, form?.0, false).await
+}
+
+pub(super) async fn open(caller: Caller, form: NewSale, is_bill: bool) -> Reply<forms::Sale> {
     let (id, seller) = (RequestId(form.id), caller.own("seller", form.seller.as_deref())?);
     let customer = form.customer.map(|name| caller.anyone("customer", &name)).transpose()?;
     let (amount, note) = (amount(form.amount)?, form.note);
@@ -48,12 +52,12 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
         return Err(Problem::invalid(format!("note: a note holds up to {NOTE_BYTES_MAX} bytes: shorten it")));
     }
     let ask = move |turn: Turn<Handset>| {
-        let mut sales = load_sales(&turn)?;
+        let (mut sales, bills) = (load_sales(&turn)?, bills::load(&turn)?);
         // Each member has a till of their own, whose ticks say nothing of a housemate's. Only ids are shared.
         sales.retain(|sale| sale.seller == seller || sale.id == id);
         if let Some(it) = sales.iter().find(|sale| sale.id == id) {
             let is_same = (it.seller, it.amount, it.customer, &it.note) == (seller, amount, customer, &note);
-            return if is_same { Ok(()) } else { Err(taken(id)) };
+            return if is_same && bills.contains(&id) == is_bill { Ok(()) } else { Err(taken(id)) };
         }
         super::tenure::check_holds(turn.node, seller)?;
         let novelty = if form.start == Some(turn.start) { Novelty::New } else { Novelty::MayBeRepeat };
@@ -61,26 +65,26 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
         let sale = turn.node.open_sale(turn.now, terms).ok_or_else(|| key_is_gone("seller"))?;
         // Forgetting the oldest loses its note, and never its payment.
         let oldest = sales.iter().min_by_key(|sale| sale.age()).filter(|_| sales.len() >= SALES_KEPT);
+        if bills.contains(&id) != is_bill {
+            bills::mark(&turn, (seller, id), is_bill)?;
+        }
         save(turn, &Sale { server, ..sale }, oldest.map(|it| it.id))
     };
     caller.handle.ask(ask).await??;
     look_up(caller, Ok(Path(id.0)), false).await
 }
 
-/// A request by radio is a text that anyone can read, and that a page knows to put a button on.
-fn request(Sale { amount, note, number, .. }: &Sale) -> String {
-    let joint = if note.is_empty() { "" } else { " for " };
-    format!("Please pay {}{joint}{note} (sale {})", money::show(*amount), number.0)
+pub(super) fn wording(sale: &Sale, is_bill: bool) -> Asked<'_> {
+    Asked { amount: sale.amount, note: &sale.note, sale: sale.number, is_bill }
 }
 
 /// Asks the customer, if the sale has one, to pay it. Once it is cancelled, asks them not to.
 fn ask_customer(turn: Turn<Handset>, sale: &Sale) -> Result<(), Problem> {
     let Some(recipient) = sale.customer else { return Ok(()) };
-    let (id, body, key) = if sale.is_open() {
-        (sale.id, request(sale), repeats::key_of(sale))
-    } else {
-        let words = format!("Cancelled: do not pay {} (sale {})", money::show(sale.amount), sale.number.0);
-        (RequestId(sale.id.0 ^ WITHDRAWAL_BITS), words, repeats::key_of(sale).withdrawal())
+    let (asked, key) = (wording(sale, bills::load(&turn)?.contains(&sale.id)), repeats::key_of(sale));
+    let (id, body, key) = match sale.is_open() {
+        true => (sale.id, asked.words(), key),
+        false => (RequestId(sale.id.0 ^ WITHDRAWAL_BITS), asked.cancellation(), key.withdrawal()),
     };
     let (text, now) = (Text { sender: sale.seller, recipient, body }, turn.now);
     let sent = key_in_text(turn, id, text, |node, text| node.write_under(now, id, text, key));
@@ -101,7 +105,8 @@ async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: 
     let sells_only = sells_only(&caller);
     let ask = move |turn: Turn<Handset>| {
         let sales = load_sales(&turn)?;
-        let sale = sales.iter().find(|sale| sale.id == id && sees(sale.seller));
+        let is_hidden = sells_only && bills::load(&turn)?.contains(&id);
+        let sale = sales.iter().find(|sale| sale.id == id && sees(sale.seller) && !is_hidden);
         let unknown = || {
             Problem(
                 StatusCode::NOT_FOUND,

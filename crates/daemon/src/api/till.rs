@@ -24,7 +24,7 @@ use self::period::refund_times;
 pub(super) use self::period::{Period, reading_s};
 use super::backups::shelves;
 use super::forms::{self, SaleForms, ServerTotal};
-use super::{Caller, Household, Problem, Reply};
+use super::{Caller, Household, Problem, Reply, bills};
 use crate::clock::zone;
 use crate::dates::{Almanac, Dates};
 use crate::driver::Turn;
@@ -138,10 +138,13 @@ pub(super) fn till_of(
     let known = sales.iter().filter(|sale| sale.seller == seller).map(|sale| sale.number).collect();
     let mut till = turn.node.till(seller, sales, is_wanted);
     let (run, date, mut writes) = (turn.node.run(seller), turn.node.known_date(turn.now), Writes::default());
+    let bills = bills::load(turn)?;
     for sale in till.unpaid.iter_mut().map(|unpaid| &mut unpaid.sale) {
         let was_cancelled = sale.is_open() && repeats::was_cancelled(turn.node, sale);
         sale.cancelled_at = sale.cancelled_at.or(was_cancelled.then_some(turn.now));
-        if run.is_some_and(|run| sale.review(run, turn.now, date)) || was_cancelled {
+        if !bills.contains(&sale.id) && run.is_some_and(|run| sale.review(run, turn.now, date))
+            || was_cancelled
+        {
             SALES.put(&mut writes, &sale.id, sale);
         }
     }
@@ -226,7 +229,8 @@ fn list_trade(
         lines.rev().filter(|line| finds(line.entry.customer) || number.is_some() && number == sale_of(line));
     let (refunds, paid): (Vec<_>, Vec<_>) = found.partition(|line| line.entry.refund.is_some());
     let refund = |line| forms.refund(line, taking_of(line), times.get(&line.entry).copied());
-    let waiting = till.unpaid.iter().rev().filter(|unpaid| unpaid.sale.is_open());
+    let bills = bills::load(turn)?;
+    let waiting = till.unpaid.iter().rev().filter(|it| it.sale.is_open() && !bills.contains(&it.sale.id));
     let (Sums { count, total, refunded, earlier, not_trade }, limit) =
         (period.sums(), listing.limit.unwrap_or(usize::MAX));
     Ok(forms::Till {

@@ -36,6 +36,8 @@ const HANDSET: Table = &[
     (Till, "POST", "sales sales/{id}/cancel directory/refresh"),
     (OwnPin, "GET", "account balances statement statement.csv payments payments/{id} takings receipt"),
     (OwnPin, "GET", "inbox inbox/changes texts texts/changes muted recent member feed notices witnesses"),
+    (OwnPin, "GET", "bills standing-orders"),
+    (OwnPin, "POST", "bills pay-sheet standing-orders standing-orders/{id}/keep standing-orders/{id}/stop"),
     (OwnPin, "GET", "backup shelves charter phones upgrade"),
     (OwnPin, "POST", "payments payments/{id}/release payments/{id}/confirm refunds till/end-day zone"),
     (OwnPin, "POST", "texts texts/{id}/confirm texts/move muted account/check witnesses/call"),
@@ -43,7 +45,7 @@ const HANDSET: Table = &[
     (OwnPin, "POST", "backup loss/dismiss phones/invitation phones/{number}/unpair upgrade"),
     (StewardsPin, "GET", "steward steward/members steward/members.csv steward/expected steward/relays"),
     (StewardsPin, "GET", "steward/readiness steward/audit steward/audits steward/journal succession"),
-    (StewardsPin, "GET", "steward/records steward/report steward/report.csv"),
+    (StewardsPin, "GET", "steward/records steward/report steward/report.csv steward/dues"),
     (StewardsPin, "POST", "steward/admit steward/import steward/welcome steward/limit steward/freeze"),
     (
         StewardsPin,

@@ -19,6 +19,7 @@ mod purchase;
 mod receipts;
 pub mod restoring;
 mod sales;
+pub mod standing;
 mod subsets;
 mod takings;
 mod title;

@@ -1,10 +1,12 @@
-//! The till's day and the age of a balance. The wallet's methods of the same names say more.
+//! The till's day, standing orders and the age of a balance. The wallet's methods of the same names say more.
 
 use alloc::vec::Vec;
 
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::crossing::Shelved;
+use harrow_ledger::wallet::standing::{StandingOrder, Today};
+use harrow_mesh::Port;
 use harrow_payments::wallet::{Calendar, PayError};
 
 use super::Handset;
@@ -39,6 +41,13 @@ impl Handset {
 
     pub fn pay_shelved(&mut self, now: Time, request: RequestId, shelved: Shelved) -> Result<(), PayError> {
         self.chassis.with_turn(now, |turn| self.wallet.pay_shelved(turn, request, shelved))
+    }
+
+    /// It waits while a market or a jam is on, so that no instalment is in a shopper's way.
+    pub fn run_standing_order(&mut self, now: Time, order: &StandingOrder, today: Today) {
+        if !self.chassis.mesh.is_market_day(now) && !self.chassis.mesh.is_jammed(now, Port::Ledger) {
+            self.chassis.with_turn(now, |turn| self.wallet.run_standing_order(turn, order, today));
+        }
     }
 
     pub fn given_back(&self, member: MemberId) -> Vec<GivenBack> {

@@ -1,9 +1,10 @@
 // @ts-check
-// The payments that a member must hear of on the front page: one that is held, and one that could not be cancelled.
+// What a member must hear of on the front page: a payment that is held or could not be cancelled, a bill, and a standing
+// order that is paused or was refused.
 
 import { get } from "../shared/api.js";
 import { action, h, showEach, theirs } from "../shared/dom.js";
-import { money } from "../shared/format.js";
+import { money, plural } from "../shared/format.js";
 import { link, wake } from "../shared/shell.js";
 import { me } from "./me.js";
 import { isFinal } from "./payment.js";
@@ -26,26 +27,48 @@ const hasFailedToCancel = (payment) =>
 function warning({ id, payee, amount, waiting }) {
   const [href, what] = [link("payment", { id }), [`${money(amount)} to `, theirs(payee)]];
   if (waiting === "confirmation") return h("a.note.waiting", { href }, what, " is held. Say whether you still want to pay it.");
-  const dismiss = () => {
-    localStorage.setItem(readKey(), JSON.stringify([...read(), id]));
-    wake();
-  };
   return h("div.stack", {},
     h("a.note.bad", { href }, what, " could not be cancelled, and is paid. If you have settled up some other way, ask them for it back."),
-    action("I have read this", dismiss, ".plain"));
+    dismissal(id));
 }
 
+/** @returns {Promise<string[][]>} Each with the view that it leads to. */
+async function monthlyChores() {
+  /** @type {[{ to_pay: { owed: number }[] }, import("./standing.js").Order[]]} */
+  const [{ to_pay }, orders] = await Promise.all([get("/v1/bills"), get("/v1/standing-orders")]);
+  const refused = orders.map(({ instalments }) => instalments[0]?.payment).filter((it) => it?.state === "refused" && !read().includes(it.id));
+  return [
+    ...(to_pay.length ? [["bills", `You have ${plural(to_pay.length, "bill")} to pay: ${money(to_pay.reduce((sum, { owed }) => sum + owed, 0))}.`]] : []),
+    ...(orders.some(({ paused }) => paused) ? [["standing", "Your standing orders are paused. Say which you still want."]] : []),
+    ...refused.map(({ id, amount }) => ["standing", `A standing order’s ${money(amount)} was refused, and is not tried again. Pay it by hand.`, String(id)]),
+  ];
+}
+
+/** @param {number} id */
+const dismissal = (id) => action("I have read this", () => {
+  localStorage.setItem(readKey(), JSON.stringify([...read(), id]));
+  wake();
+}, ".plain");
+
+/** @param {string[]} chore */
+const chore = ([view, words, id]) => h("div.stack", {}, h("a.note.waiting", { href: link(view) }, words), id && dismissal(Number(id)));
+
 export function attention() {
-  const element = h("div.stack");
+  const [warnings, chores] = [h("div.stack"), h("div.stack")];
+  const element = h("div.stack.attention", {}, warnings, chores);
+  let choresFor = "";
   /** @type {Payment[]} */
   let payments = [];
   let fetchedNotice = -1;
   async function refresh() {
     // The list is long, and changes with no notice only while a payment is pending.
-    const { pending, last_notice } = me.account;
+    const { pending, last_notice, checked } = me.account;
     if (pending > 0 || last_notice !== fetchedNotice || payments.some(({ waiting }) => waiting)) payments = await get("/v1/payments");
     fetchedNotice = last_notice;
-    showEach(element, payments.filter((it) => it.payer === me.name && (it.waiting === "confirmation" || hasFailedToCancel(it))), warning);
+    const stage = `${last_notice} ${checked} ${read().length}`;
+    if (stage !== choresFor) showEach(chores, await monthlyChores(), chore);
+    choresFor = stage;
+    showEach(warnings, payments.filter((it) => it.payer === me.name && (it.waiting === "confirmation" || hasFailedToCancel(it))), warning);
   }
   return { element, refresh };
 }

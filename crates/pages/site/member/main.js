@@ -5,6 +5,7 @@ import { LOCKED, UNPAIRED, get, post } from "../shared/api.js";
 import { h, sentence, theirs } from "../shared/dom.js";
 import { unsealDrafts } from "../shared/drafts.js";
 import { rest, run, wake } from "../shared/shell.js";
+import { bill, bills } from "./bills.js";
 import { blank } from "./blank.js";
 import { door, lock, lockWhenIdle, wasLeft } from "./door.js";
 import { home } from "./home.js";
@@ -21,10 +22,12 @@ import { receipt, refund } from "./receipt.js";
 import { lost, recovering } from "./recovery.js";
 import { ask, code, sale } from "./sale.js";
 import { shelves } from "./shelf.js";
+import { order, standing } from "./standing.js";
 import { statement } from "./statement.js";
 import { chat, texts, tidy, write } from "./texts.js";
 import { till } from "./till.js";
 import { upgrade } from "./upgrade.js";
+import { wages } from "./wages.js";
 
 /** Some things change without a notice, such as why a payment is pending. */
 const NEWS_WAIT_S = 2;
@@ -107,7 +110,7 @@ async function start() {
   post("/v1/zone", { zone: ZONE }).catch(() => {});
   await unsealDrafts();
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
-  const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };
+  const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund, bills, bill, standing, order, wages };
   return run({ views: { ...views, ...householdViews, more, meanings, pin, admit, phones, invite, unpair, upgrade, lost, recovering, shelves }, tabs: TABS, corner, refresh, pause, onRefusal });
 }
 

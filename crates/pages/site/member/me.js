@@ -41,6 +41,7 @@ export const personRow = (href, name, below, ...end) =>
 
 const BADGES = {
   pending: ["waiting", "Pending"],
+  held: ["waiting", "Held"],
   completed: ["good", "Paid"],
   refused: ["bad", "Refused"],
   released: ["quiet", "Cancelled"],

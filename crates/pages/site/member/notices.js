@@ -4,7 +4,7 @@
 import { get } from "../shared/api.js";
 import { h, showEach, theirs } from "../shared/dom.js";
 import { link } from "../shared/shell.js";
-import { time } from "./me.js";
+import { me, time } from "./me.js";
 
 /** @typedef {{ body: string, issued_s: number, age_s?: number }} Notice */
 
@@ -12,8 +12,16 @@ import { time } from "./me.js";
 const NOTICES_SHOWN = 2;
 const NOTICE_S = 2 * 86_400;
 
+const DUES = /^Dues from (\d{4}-\d\d): (\d{1,13}\.\d\d) a month to (.+)$/;
+
+/** @param {string} body */
+function duesLink(body) {
+  const [, first_month, amount, payee] = body.match(DUES) ?? [];
+  return payee && payee !== me.name && h("a.button.small.dues", { href: link("order", { payee, amount, note: "Dues", first_month }) }, "Pay them by standing order");
+}
+
 /** @param {Notice} notice */
-export const notice = ({ body, issued_s }) => h("p.note", {}, h("small", {}, `From the steward, ${time(issued_s)}`), h("br"), theirs(body));
+export const notice = ({ body, issued_s }) => h("p.note", {}, h("small", {}, `From the steward, ${time(issued_s)}`), h("br"), theirs(body), duesLink(body));
 
 /**
  * An age that changes at each look would have the notice drawn, and read aloud, again.
@@ -33,7 +41,7 @@ export function newest(all) {
 
 /** @param {Notice} notice */
 const row = ({ body, issued_s }) =>
-  h("li", {}, h("div.row", {}, h("div.grow", {}, h("span.wraps", {}, theirs(body)), h("small", {}, time(issued_s)))));
+  h("li", {}, h("div.row", {}, h("div.grow", {}, h("span.wraps", {}, theirs(body)), h("small", {}, time(issued_s)), duesLink(body))));
 
 export function notices() {
   const list = h("ul.rows", { "data-empty": "No notices yet." });

@@ -11,6 +11,7 @@ import { paymentsTo } from "./paid.js";
 import { sumOf } from "./sale.js";
 import { startOfFirstTry } from "./tries.js";
 
+const OTHER_WAYS = { bills: "Bills", standing: "Standing orders", wages: "Pay a sheet" };
 const NOTE_BYTES_MAX = 200;
 /** A payment like one made this lately is more likely a slip than a second purchase. */
 const REPEAT_S = 10 * 60;
@@ -29,7 +30,9 @@ function toConfirm({ payee, amount, note, sale }, options) {
 
 export function pay({ payee, amount = "", note = "", sale, changing }) {
   if (!payee) {
-    return { title: "Pay", ...directory("Who do you want to pay?", ["paid", "texted"], (name) => link("pay", { payee: name })) };
+    const { body, refresh } = directory("Who do you want to pay?", ["paid", "texted"], (name) => link("pay", { payee: name }));
+    const ways = Object.entries(OTHER_WAYS).map(([view, label]) => h("a.button.plain.small", { href: link(view) }, label));
+    return { title: "Pay", body: [h("div.ways", {}, ways), body], refresh };
   }
   try {
     if (!changing) toConfirm({ payee, amount, note, sale }, { replace: true });

@@ -26,7 +26,8 @@ export function recovering() {
   const draw = ([isDone, balance]) => isDone
     ? [h("h2", {}, "Your account is ready"),
         h("div.card", {}, h("span.soft", {}, "Balance"), h("p.figure", {}, money(balance))),
-        h("p", {}, "If a payment was half done on an old handset, it has now been paid or cancelled, and this balance says which.")]
+        h("p", {}, "If a payment was half done on an old handset, it has now been paid or cancelled, and this balance says which."),
+        h("p", {}, "If you had ", h("a", { href: link("standing") }, "standing orders"), ", look at them: they come back only with a backup.")]
     : [h("h2", {}, "Catching up"),
         h("p", {}, "The handset is asking the witnesses for your balance, and ending any payment that was half done. It takes a few minutes, and goes on if you leave this page."),
         h("p", {}, badge("waiting", "Asking the witnesses"))];

@@ -10,7 +10,7 @@ import { me, stateBadge, time } from "./me.js";
 /** @typedef {{ body: string, at_s: number, written_s?: number | null, progress?: string }} Text */
 /** @typedef {ReturnType<typeof standingOf>} Standing */
 
-const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*?))? \(sale (\d{1,16})\)$/s;
+const REQUEST = /^(?:Please|Bill: please) pay (\d{1,13}\.\d\d)(?: for (.*?))? \(sale (\d{1,16})\)$/s;
 const OTHERS_PAID = /^Someone else has paid (\d{1,13}\.\d\d) of \d{1,13}\.\d\d \(sale (\d{1,16})\)$/;
 
 /** How long a sale waits to be paid. */
@@ -27,18 +27,18 @@ export const isRequest = ({ progress, body }) => !progress && REQUEST.test(body)
  */
 export function standingOf({ body, at_s, written_s }, heard, payments) {
   const [, price, note, sale] = body.match(REQUEST) ?? [];
-  const [amount, now_s] = [readMoney(price), me.account.now_s];
+  const [amount, now_s, isBill] = [readMoney(price), me.account.now_s, body.startsWith("Bill")];
   const standing = payments.filter(({ state }) => ["pending", "completed", "unreceipted"].includes(state));
   // Tills of 0.5.0 and before drew numbers again, so a payment from long before the request may be another sale's.
   const isFromBefore = (/** @type {Made} */ made) => made.keyed_s < at_s && at_s <= now_s;
   const forSale = standing.filter((made) => made.sale === Number(sale));
-  const parts = forSale.filter((made) => !isFromBefore(made) || made.keyed_s >= at_s - SALE_LIFE_S);
+  const parts = forSale.filter((made) => !isFromBefore(made) || isBill || made.keyed_s >= at_s - SALE_LIFE_S);
   const given = parts.reduce((sum, made) => sum + made.amount - made.refunded, 0);
   const byOthers = Math.max(0, ...heard.map((words) => words.match(OTHERS_PAID)).map((it) => (it?.[2] === sale ? readMoney(it[1]) : 0)));
   return {
     note, sale, given,
     owed: heard.includes(`Cancelled: do not pay ${price} (sale ${sale})`) ? 0 : Math.max(0, amount - given - byOthers),
-    hasLapsed: now_s - (written_s ?? at_s) > SALE_LIFE_S,
+    hasLapsed: !isBill && now_s - (written_s ?? at_s) > SALE_LIFE_S,
     state: parts.find((made) => made.amount === amount && !isFromBefore(made))?.state,
     earlier_s: forSale.findLast((made) => made.amount === amount && isFromBefore(made))?.keyed_s,
     byName_s: standing.findLast((made) => made.sale == null && made.amount === amount && !isFromBefore(made))?.keyed_s,

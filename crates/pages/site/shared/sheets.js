@@ -1,11 +1,15 @@
 // @ts-check
 // Importing a spreadsheet, from a file or pasted. Nothing changes until its preview is accepted.
 
-import { action, field, form, h, theirs } from "./dom.js";
+import { action, field, form, h, theirs, withoutCommands } from "./dom.js";
 import { plural } from "./format.js";
 
 /** @typedef {{ added: number, updated: number, unchanged: number, unused: string[], notes: string[], faults: string[] }} Import */
-/** @typedef {{ summary: string[], faults?: string[], accept: (note: HTMLElement) => Promise<string> }} Preview */
+/** @typedef {{ summary: string[], details?: HTMLElement | false, faults?: string[], obstacle?: string, label?: string,
+ *   accept: ((note: HTMLElement) => Promise<string>) | null }} Preview */
+
+/** @param {string[]} unused */
+export const unusedColumns = (unused) => (unused.length ? [`Columns that are not used: “${unused.join("”, “")}”.`] : []);
 
 /**
  * What an import of members would do, in sentences.
@@ -14,35 +18,55 @@ import { plural } from "./format.js";
  */
 export const summaryOf = ({ added, updated, unchanged, unused, notes }, verb) => [
   `${plural(added, "member")} will be ${verb}, ${updated} changed, and ${unchanged} left as they are.`,
-  ...(unused.length ? [`Columns that are not used: “${unused.join("”, “")}”.`] : []),
+  ...unusedColumns(unused),
   ...notes,
 ];
 
 /**
- * @param {string} title
+ * A form whose `preview` is shown below it, until anything in it changes.
+ * @param {(typed: any) => Promise<Preview>} preview
+ * @param {(HTMLElement | HTMLElement[])[]} fields
+ */
+export function previewForm(preview, ...fields) {
+  const outcome = h("div.stack", { role: "status" });
+  /** @param {unknown} typed */
+  async function submit(typed) {
+    outcome.replaceChildren();
+    const { summary, details, faults = [], obstacle = "Nothing is imported", label = "Accept", accept } = await preview(typed);
+    const accepting = accept && action(label, async () => outcome.replaceChildren(h("p.note.good", {}, await accept(accepting.querySelector(".problem")))));
+    const refusing = h("div.problem", {}, `${obstacle} until ${faults.length > 1 ? "these are" : "this is"} mended:`,
+      h("ul", {}, faults.map((fault) => h("li", {}, theirs(withoutCommands(fault))))));
+    outcome.append(...summary.map((words) => h("p", {}, theirs(words))), ...(faults.length ? [refusing, details] : [details, accepting]).filter(Boolean));
+    outcome.scrollIntoView({ block: "nearest" });
+  }
+  const asking = form(submit, fields, h("button.plain", {}, "Preview"));
+  asking.addEventListener("input", () => outcome.replaceChildren());
+  return h("div.stack", {}, asking, outcome);
+}
+
+/**
  * @param {string} hint
  * @param {(file: Blob, chosen: Record<string, string>) => Promise<Preview>} preview
  * @param {HTMLElement[]} choices Further fields.
  */
-export function importer(title, hint, preview, ...choices) {
-  const outcome = h("div.stack", { role: "status" });
+export function importForm(hint, preview, ...choices) {
   /** @param {{ file: File, rows: string }} typed */
-  async function submit({ file, rows, ...chosen }) {
-    outcome.replaceChildren();
+  async function read({ file, rows, ...chosen }) {
     if (!file.size && !rows.trim()) throw new Error(file.name ? "file: that file is empty: choose another" : "file: choose a file, or paste the rows");
-    const { summary, faults = [], accept } = await preview(new Blob([file.size ? await file.arrayBuffer() : rows]), chosen);
-    const accepting = action("Accept", async () => outcome.replaceChildren(h("p.note.good", {}, await accept(accepting.querySelector(".problem")))));
-    const refusing = h("div.problem", {}, `Nothing is imported until ${faults.length > 1 ? "these are" : "this is"} mended:`,
-      h("ul", {}, faults.map((fault) => h("li", {}, theirs(fault)))));
-    outcome.append(...summary.map((words) => h("p", {}, theirs(words))), faults.length ? refusing : accepting);
+    return preview(new Blob([file.size ? await file.arrayBuffer() : rows]), chosen);
   }
-  const asking = form(submit,
+  const element = previewForm(read,
     field("File", { name: "file", type: "file", accept: ".xlsx,.csv,.tsv,.txt" }, `An .xlsx workbook or a CSV file. ${hint}`),
-    field("Or paste the rows, with their headings", { name: "rows", rows: 3 }),
-    choices, h("button.plain", {}, "Preview"));
-  const { file, rows } = asking.elements;
+    field("Or paste the rows, with their headings", { name: "rows", rows: 3 }), choices);
+  const { file, rows } = element.querySelector("form").elements;
   file.addEventListener("input", () => (rows.value = ""));
   rows.addEventListener("input", () => (file.value = ""));
-  asking.addEventListener("input", () => outcome.replaceChildren());
-  return h("details", {}, h("summary", {}, title), h("div.stack", {}, asking, outcome));
+  return element;
 }
+
+/**
+ * The same, folded away under a title.
+ * @param {string} title
+ * @param {Parameters<typeof importForm>} parts
+ */
+export const importer = (title, ...parts) => h("details", {}, h("summary", {}, title), importForm(...parts));

@@ -83,5 +83,5 @@ export function audit() {
     field("First day", { name: "first_day", type: "date" }),
     field("Last day", { name: "last_day", type: "date" }, "Files of dates that do not overlap add up in hledger."),
     h("button.plain", {}, "Save these dates"));
-  return { title: "Audit", body: [h("a.button", { href: link("report") }, "The month’s report"), sheet, latest, h("h2", {}, "The books of some dates"), dated, h("h2", {}, "Kept audits"), kept, h("h2", {}, "After a handover"), records], refresh };
+  return { title: "Audit", body: [h("div.pair", {}, h("a.button", { href: link("report") }, "The month’s report"), h("a.button", { href: link("dues") }, "Dues")), sheet, latest, h("h2", {}, "The books of some dates"), dated, h("h2", {}, "Kept audits"), kept, h("h2", {}, "After a handover"), records], refresh };
 }

@@ -16,7 +16,7 @@ import { desk } from "./desk.js";
 
 const LISTED_MAX = 50;
 const [WIDTH, HEIGHT, LABEL_HEIGHT, BAR_WIDTH_MAX] = [320, 130, 16, 40];
-export const ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
+const ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
 /** @param {Bar[]} bars */
 function chart(bars) {
@@ -43,7 +43,7 @@ export const accountList = (title, meaning, accounts) => h("section.stack", { "a
   accounts.length > 0 && h("ul.rows", {}, accounts.toSorted((one, other) => Math.abs(other.sum) - Math.abs(one.sum)).slice(0, LISTED_MAX).map(({ member, sum, remark }) =>
     h("li", {}, h("a.row", { href: link("member", { name: member }) },
       h("div.grow", {}, h("strong", {}, theirs(member)), h("small.wraps", {}, remark)), h("span.sum", {}, money(sum)))))),
-  accounts.length > LISTED_MAX && h("small", {}, `These are the ${LISTED_MAX} largest. The sheet has them all.`));
+  accounts.length > LISTED_MAX && h("small", {}, `These are the ${LISTED_MAX} largest. The sheet or the command has them all.`));
 
 /**
  * @param {Report} report

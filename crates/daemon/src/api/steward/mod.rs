@@ -2,6 +2,7 @@
 
 mod admitting;
 pub mod books;
+pub mod dues;
 pub mod forms;
 pub mod growth;
 pub mod readiness;
@@ -67,6 +68,7 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward/relays", get(relays).post(ask_relays))
         .route("/v1/steward/readiness", get(readiness))
         .route("/v1/steward/audit", get(audit).post(begin_audit))
+        .route("/v1/steward/dues", get(dues::list))
         .route("/v1/steward/rename", post(admitting::rename))
         .route("/v1/steward/opening", post(admitting::reassign))
         .merge(super::names::routes())

@@ -26,6 +26,7 @@ mod past;
 mod rounds;
 mod settling;
 mod signing;
+mod spending;
 mod terms;
 mod tracing;
 

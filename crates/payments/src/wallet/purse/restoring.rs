@@ -7,6 +7,7 @@ use alloc::collections::BTreeMap;
 use harrow_base::disk::{Damaged, Disk, Shelf, Table, Writes};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::crossing::{self, TAKINGS_TABLE};
+use harrow_ledger::wallet::standing::STANDING_ORDERS;
 use harrow_ledger::wallet::{Payer, restoring};
 
 use super::day::restoring::{self as days, Later};
@@ -129,7 +130,8 @@ fn has_records(member: MemberId, rows: &Disk) -> Result<bool, Damaged> {
 }
 
 fn has_requests(rows: &Disk) -> Result<bool, Damaged> {
-    Ok(!restoring::requests(rows)?.is_empty() || SALES.rows(rows).next().is_some())
+    let has_plans = SALES.rows(rows).next().is_some() || STANDING_ORDERS.rows(rows).next().is_some();
+    Ok(has_plans || !restoring::requests(rows)?.is_empty())
 }
 
 /// What is safe to keep of wallets that may lack any row: the takings, with their links and days. A certificate rests on

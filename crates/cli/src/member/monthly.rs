@@ -1,0 +1,173 @@
+//! Wages, rent and bills.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use harrow_daemon::api::bills::{Bill, Bills};
+use harrow_daemon::api::forms::NewSale;
+use harrow_daemon::api::pay_sheet::{Line, PaySheet};
+use harrow_daemon::api::standing::{NewOrder, Order};
+use harrow_daemon::{FileError, money};
+
+use super::handset::{Handset, Request, lines, with_query};
+use super::paying::{payment, state};
+use super::selling::sale;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Pay many members from a spreadsheet. Without --accept it only says what it would pay
+    PaySheet {
+        /// An .xlsx or CSV file with the columns name and amount, and maybe note
+        file: PathBuf,
+        /// Like "Wages, March 2027". Under one name no line is paid twice
+        #[arg(long)]
+        name: String,
+        #[arg(long)]
+        accept: bool,
+        #[command(flatten)]
+        handset: Handset,
+    },
+    /// Pay a member every month
+    #[command(subcommand)]
+    StandingOrder(Standing),
+    /// Send a bill, which stays until it is paid. `harrow cancel-sale` withdraws it
+    Bill {
+        customer: String,
+        /// Like 12.50
+        #[arg(value_parser = money::parse, allow_negative_numbers = true)]
+        amount: u64,
+        #[arg(long, default_value = "")]
+        note: String,
+        #[command(flatten)]
+        request: Request,
+    },
+    /// List the bills that you have yet to pay, and those that you have sent and are not paid
+    Bills(Handset),
+}
+
+#[derive(clap::Subcommand)]
+pub enum Standing {
+    /// Set one up, or change the one that has this payee and note
+    Set {
+        payee: String,
+        /// Like 12.50
+        #[arg(value_parser = money::parse, allow_negative_numbers = true)]
+        amount: u64,
+        /// What it is for. The payee sees it
+        #[arg(long, default_value = "")]
+        note: String,
+        /// Of the month. Leave it out for dues, and the handset picks a quiet night
+        #[arg(long)]
+        day: Option<u8>,
+        /// Like 2027-03 [default: this month, or the next if the day has passed]
+        #[arg(long, value_name = "MONTH")]
+        first_month: Option<String>,
+        #[arg(long, value_name = "MONTH")]
+        last_month: Option<String>,
+        #[command(flatten)]
+        handset: Handset,
+    },
+    /// List them, with each month's payment
+    List(Handset),
+    /// Say that one which a restore has paused is still wanted
+    Keep {
+        id: u64,
+        #[command(flatten)]
+        handset: Handset,
+    },
+    /// Pay no more months
+    Stop {
+        id: u64,
+        #[command(flatten)]
+        handset: Handset,
+    },
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::PaySheet { file, name, accept, handset } => {
+            let bytes = std::fs::read(&file).reading(&file, "check its name")?;
+            let path =
+                with_query("/v1/pay-sheet", [("name", Some(name)), ("accept", Some(accept.to_string()))]);
+            let sheet: PaySheet = handset.visit(async |visit| visit.upload(&path, bytes).await).await?;
+            handset.report(&sheet, |it| pay_sheet(it, accept))?;
+            ensure!(sheet.faults.is_empty(), "nobody can be paid until that is mended");
+            Ok(())
+        }
+        Command::StandingOrder(Standing::Set {
+            payee,
+            amount,
+            note,
+            day,
+            first_month,
+            last_month,
+            handset,
+        }) => {
+            let form = NewOrder { payer: None, payee, amount, note, day, first_month, last_month };
+            handset.post("/v1/standing-orders", &form, order).await
+        }
+        Command::StandingOrder(Standing::List(handset)) => {
+            let with_months = |it: &Order| {
+                let months =
+                    it.instalments.iter().map(|it| format!("  {}  {}", it.month, payment(&it.payment)));
+                Vec::from_iter([order(it)].into_iter().chain(months))
+            };
+            let words =
+                |all: &Vec<Order>| lines(&Vec::from_iter(all.iter().flat_map(with_months)), String::clone);
+            handset.get("/v1/standing-orders", words).await
+        }
+        Command::StandingOrder(Standing::Keep { id, handset }) => {
+            handset.post(&format!("/v1/standing-orders/{id}/keep"), &(), order).await
+        }
+        Command::StandingOrder(Standing::Stop { id, handset }) => {
+            handset.post(&format!("/v1/standing-orders/{id}/stop"), &(), order).await
+        }
+        Command::Bill { customer, amount, note, request } => {
+            let (customer, start) = (Some(customer), request.start().await?);
+            let form = NewSale { id: request.id(), seller: None, amount, customer, note, start };
+            request.post("/v1/bills", &form, sale).await
+        }
+        Command::Bills(handset) => handset.get("/v1/bills", bills).await,
+    }
+}
+
+fn pay_sheet(sheet @ PaySheet { count, unused, notes, faults, .. }: &PaySheet, is_accepted: bool) -> String {
+    let line = |Line { payee, amount, note, earlier, .. }: &Line| {
+        let earlier = earlier.map(|it| format!(" (not again: {})", state(it, false))).unwrap_or_default();
+        format!("{:>10}  {payee}{earlier}  {note}", money::show(*amount))
+    };
+    let unused = (!unused.is_empty()).then(|| format!("columns that are not used: {}", unused.join(", ")));
+    let [total, room] = [sheet.total, sheet.room].map(money::show);
+    let outcome = faults.is_empty().then(|| match is_accepted {
+        true => format!(
+            "{count} payments of {total} in all are on their way: `harrow payments` shows how they stand"
+        ),
+        false => format!(
+            "it would make {count} payments of {total} in all, with {room} left to spend: add --accept to pay"
+        ),
+    });
+    let all =
+        sheet.lines.iter().map(line).chain(unused).chain(notes.iter().chain(faults).cloned()).chain(outcome);
+    lines(&Vec::from_iter(all), String::clone)
+}
+
+fn order(Order { id, payee, amount, note, next, paused, last_month, .. }: &Order) -> String {
+    let outlook = match next {
+        None => "it pays no more".into(),
+        Some(_) if *paused => format!(
+            "paused, since it may have been stopped on another disk: run `harrow standing-order keep {id}` if it is still wanted"
+        ),
+        Some(date) => format!(
+            "next on {date}{}",
+            last_month.as_ref().map(|it| format!(", until {it}")).unwrap_or_default()
+        ),
+    };
+    format!("standing order {id}: {} a month to {payee}: {outlook}  {note}", money::show(*amount))
+}
+
+fn bills(Bills { sent, to_pay }: &Bills) -> String {
+    let bill = |Bill { payee, sale, owed, note, .. }: &Bill| {
+        format!("{:>10}  to {payee}, with --sale {sale}  {note}", money::show(*owed))
+    };
+    format!("to pay:\n{}\nsent, and not paid:\n{}", lines(to_pay, bill), lines(sent, sale))
+}

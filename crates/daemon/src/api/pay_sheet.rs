@@ -1,0 +1,204 @@
+//! Paying many members from one spreadsheet. A sheet with any bad line pays nobody.
+//!
+//! Each line's id comes from the sheet's name, its payee and its note. So a sheet that is given again pays only its new lines.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use axum::body::Bytes;
+use axum::extract::rejection::{BytesRejection, QueryRejection};
+use axum::extract::{DefaultBodyLimit, Query};
+use axum::routing::post;
+use axum::{Json, Router};
+use harrow_base::RequestId;
+use harrow_charter::stewardship::Membership;
+use harrow_charter::{Amount, MemberId};
+use harrow_ledger::papers::Order;
+use harrow_ledger::wallet::standing::derived_id;
+use harrow_member::account::Funds;
+use harrow_node::{Handset, NOTE_BYTES_MAX, Novelty, PaidFor, Purchase, Terms};
+use harrow_sheet::members::NAMES;
+use harrow_sheet::{Column, Import, Row, Sheet};
+use serde::{Deserialize, Serialize};
+
+use super::account::payments_of;
+use super::forms::State;
+use super::handset::retired_key;
+use super::{Caller, Household, Problem, Reply};
+use crate::driver::Turn;
+use crate::money::show;
+use crate::names::spelling;
+
+/// Half of the orders that the witnesses keep of an account, so that a repeat on another disk can find them all.
+const LINES_MAX: usize = 500;
+const AMOUNT: Column = &["amount", "sum", "pay", "wage", "wages"];
+const NOTE: Column = &["note", "notes", "description", "reference", "memo"];
+/// Another handset's payment of this age may have been this sheet's.
+const LATELY_S: u64 = 40 * 86_400;
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Choice {
+    payer: Option<String>,
+    name: String,
+    accept: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PaySheet {
+    pub lines: Vec<Line>,
+    /// How many lines are new, and what they come to.
+    pub count: usize,
+    pub total: i128,
+    /// What was left to spend before them.
+    pub room: i128,
+    pub unused: Vec<String>,
+    pub notes: Vec<String>,
+    pub faults: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Line {
+    /// In the file.
+    pub line: usize,
+    /// That of its payment.
+    pub id: u64,
+    pub payee: String,
+    pub amount: u64,
+    pub note: String,
+    /// Of the payment that this sheet has made for it before, if any.
+    pub earlier: Option<State>,
+}
+
+struct Entry {
+    line: usize,
+    id: RequestId,
+    purchase: Purchase,
+}
+
+pub fn routes() -> Router<Arc<Household>> {
+    Router::new().route("/v1/pay-sheet", post(pay).layer(DefaultBodyLimit::max(harrow_sheet::BYTES_MAX)))
+}
+
+async fn pay(
+    caller: Caller,
+    choice: Result<Query<Choice>, QueryRejection>,
+    file: Result<Bytes, BytesRejection>,
+) -> Reply<PaySheet> {
+    let (Query(Choice { payer, name, accept }), file) = (choice?, file?);
+    let (payer, handle) = (caller.own("payer", payer.as_deref())?, caller.handle.clone());
+    if name.trim().is_empty() || name.len() > NOTE_BYTES_MAX {
+        return Err(Problem::invalid(
+            "name: give the sheet a short name of its own, like “Wages, March 2027”",
+        ));
+    }
+    let reading = tokio::task::spawn_blocking(move || read(&file, payer, name.trim(), &caller));
+    let (entries, import) = reading.await.map_err(anyhow::Error::from)?.map_err(Problem::unfit)?;
+    // In one turn, so that all of it reaches the disk or none does.
+    let ask = move |turn: Turn<Handset>| {
+        let sheet = preview(&turn, payer, &entries, import);
+        if accept {
+            Import { faults: sheet.faults.clone(), ..Import::default() }.check().map_err(Problem::unfit)?;
+            for Entry { id, purchase, .. } in entries {
+                let made = turn.node.pay_as(turn.now, id, purchase, Terms::MayBeOld, Novelty::MayBeRepeat);
+                made.map_err(|error| {
+                    Problem::invalid(format!("{error}. Give the sheet again later, for the rest"))
+                })?;
+            }
+        }
+        Ok(Json(sheet))
+    };
+    handle.ask(ask).await?
+}
+
+fn read(file: &[u8], payer: MemberId, sheet_name: &str, caller: &Caller) -> Result<(Vec<Entry>, Import)> {
+    let charter = caller.charter();
+    let sheet = Sheet::read_up_to(LINES_MAX, file, &[&NAMES[..], &[AMOUNT, NOTE]].concat())?
+        .in_currency(&charter.stewardship.currency);
+    sheet.require_names().and(sheet.require(AMOUNT)).and(sheet.require_somebody())?;
+    let directory = BTreeMap::from_iter(charter.names().map(|(id, name)| (spelling(name), id)));
+    let (mut seen, mut notes) = (BTreeMap::new(), Vec::new());
+    let entry = |row: &Row| {
+        let (name, line) = (row.name()?, row.line());
+        let hundredths = row.money(AMOUNT)?.context("fill in “amount”")?;
+        let hundredths = u64::try_from(hundredths).ok().context("write the amount with no minus sign")?;
+        let payee = match charter.named(&name).or(directory.get(&spelling(&name)).copied()) {
+            Some(payee) => payee,
+            None => {
+                caller.anyone("name", &name).map_err(|it| anyhow!("{}", it.1.trim_start_matches("name: ")))?
+            }
+        };
+        let note = Some(row.optional(NOTE)).filter(|it| !it.is_empty()).unwrap_or(sheet_name.into());
+        ensure!(payee != payer, "“{name}” is the payer: delete this line");
+        ensure!(
+            charter.membership(payee) == Membership::Staying,
+            "“{name}” is leaving the exchange, or has left: delete this line"
+        );
+        ensure!(note.len() <= NOTE_BYTES_MAX, "a note holds up to {NOTE_BYTES_MAX} bytes: shorten it");
+        let id = RequestId(derived_id(&("sheet", payer, spelling(sheet_name), payee, spelling(&note))));
+        if let Some(first) = seen.insert(id, line) {
+            bail!("“{name}” is on line {first} too: make the two one, or give each a note of its own");
+        }
+        let purchase =
+            Purchase { payer, payee, amount: hundredths.try_into()?, note, paid_for: PaidFor::Anything };
+        notes.extend((hundredths == 0).then(|| format!("Line {line} pays nothing, and is left out.")));
+        Ok((purchase.amount != Amount::ZERO).then_some(Entry { line, id, purchase }))
+    };
+    let (entries, mut import) = sheet.convert_each(entry);
+    import.notes.extend(notes);
+    Ok((entries.into_iter().flatten().collect(), import))
+}
+
+fn preview(turn: &Turn<Handset>, payer: MemberId, entries: &[Entry], import: Import) -> PaySheet {
+    let Import { unused, mut notes, mut faults, .. } = import;
+    let (charter, payments) = (turn.node.charter(), payments_of(turn.node, payer));
+    let room = Funds::of(turn.node, payer, &payments).room;
+    let payments = BTreeMap::from_iter(payments.iter().map(|it| (it.request, it)));
+    let lately = turn
+        .node
+        .past_payments(payer)
+        .into_iter()
+        .filter(|it| turn.node.date(turn.now).since(it.1).as_secs() < LATELY_S);
+    let paid_elsewhere = BTreeSet::from_iter(lately.filter_map(|(order, _)| Some(order.payment()?.0)));
+    let mut lines = Vec::new();
+    for &Entry { line, id, ref purchase } in entries {
+        let (payee, made) = (charter.member(purchase.payee).name.to_owned(), payments.get(&id));
+        let state_of =
+            |order: Order| if order.payment().is_some() { State::Unreceipted } else { State::Refused };
+        let earlier =
+            made.map(|it| State::of(it)).or_else(|| turn.node.first_try(id, purchase).map(state_of));
+        match (made, earlier) {
+            (Some(made), _) if made.purchase != *purchase => faults.push(format!(
+                "line {line}: a sheet of this name had {} and “{}” for “{payee}”: put that back, or give this sheet another name",
+                show(made.purchase.amount), made.purchase.note
+            )),
+            (_, Some(State::Refused | State::Released)) => notes.push(format!(
+                "Line {line} was refused or cancelled before, and is not tried again: pay it by hand, or on a sheet of another name."
+            )),
+            (_, None) if paid_elsewhere.contains(&purchase.payee) => notes.push(format!(
+                "Another handset of yours has paid “{payee}” lately. Look in the statement before you pay line {line}."
+            )),
+            _ => {}
+        }
+        lines.push(Line {
+            line,
+            id: id.0,
+            payee,
+            amount: purchase.amount.hundredths(),
+            note: purchase.note.clone(),
+            earlier,
+        });
+    }
+    let new = lines.iter().filter(|it| it.earlier.is_none());
+    let (count, total) = (new.clone().count(), new.map(|it| i128::from(it.amount)).sum());
+    if total > room {
+        faults.push(format!(
+            "the lines come to {}, and {} is left to spend: pay less, or ask for a higher limit",
+            show(total),
+            show(room)
+        ));
+    }
+    faults.extend(retired_key(turn, payer).map(|it| it.to_string()));
+    PaySheet { lines, count, total, room, unused, notes, faults }
+}

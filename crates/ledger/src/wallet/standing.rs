@@ -1,0 +1,175 @@
+//! Standing orders, and the rule that pays no month twice.
+//!
+//! A standing order is a row on the payer's disk. Each month it yields one *instalment*: an ordinary request, whose id
+//! comes from the order and the month. So one disk keys a month in once, and another that repeats it finds its order.
+//!
+//! That is not enough. A lost disk may have paid the month under other terms, or so long ago that no witness can show the
+//! order. So the row also has a *watermark*: a number of the account below which no month that is still to come can have been
+//! paid. An instalment goes unasked only if all that was spent since is accounted for, either as this disk's own payments or
+//! as payments to someone else. Otherwise it is [held](super::Payer::hold). So is any request for which the device meets such
+//! a payment later, which covers the numbers that it has yet to pass. `tests/model/standing.rs` checks this.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use harrow_base::disk::Table;
+use harrow_base::{RequestId, Time};
+use harrow_charter::{Amount, MemberId, Tenure};
+use serde::{Deserialize, Serialize};
+
+use super::Purchase;
+use crate::papers::PaidFor;
+use crate::rules::Seq;
+
+/// By the payer and [`StandingOrder::id`].
+pub const STANDING_ORDERS: Table<(MemberId, u64), StandingOrder> = Table::new(0x5c);
+
+/// Counted in the valley's calendar, from any start.
+pub type Month = u32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StandingTerms {
+    pub payer: MemberId,
+    pub payee: MemberId,
+    /// It tells two orders to one payee apart.
+    pub note: String,
+    pub amount: Amount,
+    /// Of the month. With none, the handset picks one.
+    pub day: Option<u8>,
+    pub last_month: Option<Month>,
+    /// The date by radio at which they were set.
+    pub set_on: Time,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StandingOrder {
+    pub terms: StandingTerms,
+    /// The first that this disk has not keyed in.
+    next_month: Month,
+    watermark: Watermark,
+    /// That in which the member last said that they want it. `None` stands for the next that the handset holds.
+    tenure: Option<Tenure>,
+}
+
+/// A number of the account, and all that was paid at those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Watermark {
+    pub next: Seq,
+    pub spent: i128,
+}
+
+/// A payment that a device can show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Spent {
+    pub seq: Seq,
+    pub payee: MemberId,
+    pub amount: Amount,
+    /// It stands for a request on this disk.
+    pub is_own: bool,
+}
+
+/// What a device knows of its account.
+pub struct Spending {
+    pub head: Watermark,
+    pub listed: Vec<Spent>,
+}
+
+/// By the radio's date.
+#[derive(Clone, Copy, Debug)]
+pub struct Today {
+    pub month: Month,
+    /// Whether the order's hour in this month has come.
+    pub is_due: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Instalment {
+    pub month: Month,
+    pub request: RequestId,
+    pub purchase: Purchase,
+    /// It may have been paid already, so only the member can let it go.
+    pub is_doubtful: bool,
+}
+
+/// An id that every disk gives to the same thing. Orders on the ledger rest on it, so it must never change. It is below 2^53.
+pub fn derived_id(fields: &impl Serialize) -> u64 {
+    let bytes = postcard::to_allocvec(fields).expect("the fields are plain data");
+    let hash = blake3::derive_key("harrow 2027 derived id", &bytes);
+    u64::from_le_bytes(*hash.first_chunk().expect("there are 32 bytes")) >> 11
+}
+
+impl StandingTerms {
+    pub fn id(&self) -> u64 {
+        let words = Vec::from_iter(self.note.split_whitespace().map(str::to_lowercase));
+        derived_id(&("standing order", self.payer, self.payee, words))
+    }
+
+    /// It leaves out the sum, so that a month stays paid when that is changed.
+    pub fn request(&self, month: Month) -> RequestId {
+        RequestId(derived_id(&(self.id(), month)))
+    }
+}
+
+impl StandingOrder {
+    /// Any earlier disk may have had an order like it, so its watermark is the account's first number.
+    pub fn new(terms: StandingTerms, first_month: Month, tenure: Option<Tenure>) -> Self {
+        Self { terms, next_month: first_month, watermark: Watermark::default(), tenure }
+    }
+
+    /// The member has given its terms afresh, and so still wants it.
+    pub fn renewed(self, terms: StandingTerms, first_month: Option<Month>, tenure: Option<Tenure>) -> Self {
+        assert_eq!(terms.id(), self.terms.id());
+        // The watermark says nothing of the months before `next_month`.
+        match first_month.unwrap_or(self.next_month) {
+            next_month if next_month < self.next_month => Self::new(terms, next_month, tenure),
+            next_month => Self { terms, next_month, tenure, ..self },
+        }
+    }
+
+    /// `None` once it has run its course.
+    pub fn next_month(&self) -> Option<Month> {
+        Some(self.next_month).filter(|&next| self.terms.last_month.is_none_or(|last| next <= last))
+    }
+
+    /// The account has been restored, or used on another handset, and the member may have stopped the order there.
+    pub fn is_paused(&self, tenure: Tenure) -> bool {
+        self.next_month().is_some() && self.tenure.is_some_and(|own| own != tenure)
+    }
+
+    /// The instalments that are now due. They must be keyed in, and the order saved, in one transaction.
+    pub fn fall_due(
+        &mut self,
+        today: Today,
+        tenure: Tenure,
+        spending: impl FnOnce() -> Spending,
+    ) -> Vec<Instalment> {
+        self.tenure.get_or_insert(tenure);
+        let end = today.month + Month::from(today.is_due);
+        let months = self.next_month..self.terms.last_month.map_or(end, |last| end.min(last + 1));
+        if self.is_paused(tenure) || months.is_empty() {
+            return Vec::new();
+        }
+        let spending = spending();
+        let may_be_paid = !self.is_accounted_for(&spending);
+        self.next_month = months.end;
+        // Any disk may have paid a month that has begun, whatever its day.
+        if self.next_month > today.month {
+            self.watermark = spending.head;
+        }
+        let StandingTerms { payer, payee, amount, ref note, .. } = self.terms;
+        let instalment = |month| Instalment {
+            month,
+            request: self.terms.request(month),
+            purchase: Purchase { payer, payee, amount, note: note.clone(), paid_for: PaidFor::Anything },
+            // A month that was missed may well have been settled by hand.
+            is_doubtful: may_be_paid || month < today.month,
+        };
+        months.map(instalment).collect()
+    }
+
+    fn is_accounted_for(&self, Spending { head, listed }: &Spending) -> bool {
+        let since = listed.iter().filter(|it| it.seq >= self.watermark.next);
+        let harmless = since.filter(|it| it.is_own || it.payee != self.terms.payee);
+        harmless.map(|it| i128::from(it.amount)).sum::<i128>() == head.spent - self.watermark.spent
+    }
+}

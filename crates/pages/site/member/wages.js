@@ -1,0 +1,42 @@
+// @ts-check
+// Paying many members from a spreadsheet.
+
+import { post, withQuery } from "../shared/api.js";
+import { field, h, theirs } from "../shared/dom.js";
+import { money, plural } from "../shared/format.js";
+import { importForm, unusedColumns } from "../shared/sheets.js";
+import { link } from "../shared/shell.js";
+import { stateBadge } from "./me.js";
+
+/** @typedef {{ payee: string, amount: number, note: string, earlier: string | null }} Line */
+
+/** @param {Line} line */
+const row = ({ payee, amount, note, earlier }) =>
+  h("li", {}, h("div.row", {}, h("span.grow", {}, h("strong", {}, theirs(payee)), h("small", {}, earlier ? "Not again: this sheet had it before" : theirs(note))),
+    h("span.end", {}, h("span.sum", {}, money(amount)), earlier && stateBadge(earlier))));
+
+/**
+ * @param {Blob} file
+ * @param {Record<string, string>} chosen
+ */
+async function preview(file, { name }) {
+  const send = (/** @type {boolean} */ accept) => post(withQuery("/v1/pay-sheet", { name, accept }), file);
+  const { lines, count, total, room, unused, notes, faults } = await send(false);
+  const outlook = `${plural(count, "payment")} will be made, of ${money(total)} in all. You have ${money(room)} left to spend.`;
+  return {
+    summary: [...(faults.length ? [] : [outlook]), ...unusedColumns(unused), ...notes],
+    details: lines.length > 0 && h("ul.rows", { "aria-label": "Lines" }, lines.map(row)),
+    faults,
+    obstacle: "Nobody is paid",
+    label: `Pay ${money(total)}`,
+    accept: count ? () => send(true).then(() => "They are on their way, a few a minute. Your statement shows how each stands.") : null,
+  };
+}
+
+export const wages = () => ({
+  title: "Pay a sheet",
+  back: link("pay"),
+  tab: "pay",
+  body: importForm("Columns: name and amount, and maybe note.", preview,
+    field("Name of this sheet", { name: "name", maxlength: 100, placeholder: "Wages, March 2027" }, "Under one name no line is paid twice, so give each month’s its own.")),
+});

@@ -1,0 +1,184 @@
+// Wages, rent, bills and dues.
+
+import { writeFileSync } from "node:fs";
+import { expect, follow, heading, inspect, loseAnswer, pays, press, problem, restartWithClockBack, tab, test } from "./valley.js";
+
+const PIN = { HARROW_PIN: "2468", HARROW_NEW_PIN: "2468" };
+const month = (date = new Date()) => date.toLocaleDateString("sv").slice(0, 7);
+const read = async (valley, member, ...words) => JSON.parse(await valley.cli(member, [...words, "--json"], PIN));
+const taken = async (valley, member) => (await read(valley, member, "takings")).map(({ amount }) => amount);
+const orders = (valley) => read(valley, "Ada", "standing-order", "list");
+const instalments = async (valley) => (await orders(valley))[0].instalments.map(({ payment }) => payment.waiting ?? payment.state);
+
+/** A handset takes it once a relay has given it the date. */
+const setRent = (valley, amount, ...more) =>
+  expect(() => valley.cli("Ada", ["standing-order", "set", "Hugo", amount, "--note", "Rent", "--day", 1, ...more], PIN)).toPass({ timeout: 300_000 });
+
+async function recover(valley, ...options) {
+  await valley.mischief({ do: "lose", node: (await valley.handset("Ada")).name });
+  await valley.cli("Ada", ["recover", ...options], { ...PIN, HARROW_WORDS: await valley.words("Ada") });
+}
+
+test("a sheet is previewed, a bad one pays nobody, and a good one pays each line once", async ({ valley }) => {
+  const ada = await valley.open("Ada", "pay");
+  await inspect(ada, "pay-ways");
+  await follow(ada, "Pay a sheet");
+  await ada.getByLabel("Name of this sheet").fill("Wages, March");
+  const preview = (rows) => ada.getByLabel("Or paste the rows").fill(rows).then(() => press(ada, "Preview"));
+  await preview("Name,Amount\nBruno,10\nHugoo,5\nEdith,-1\nAda,2\nbruno,3\nInes,\n");
+  await expect(problem(ada).getByRole("listitem")).toHaveText([/line 3: no member is called "Hugoo"/, /line 4: .*no minus/, /line 5: .*is the payer/, /line 6: .*on line 2 too/, /line 7: .*fill in “amount”/]);
+  await inspect(ada, "sheet-bad");
+  await preview("Name,Amount\nBruno,150\nHugo,150\n");
+  await expect(problem(ada)).toContainText("the lines come to 300.00, and 200.00 is left to spend");
+  const file = test.info().outputPath("wages.csv");
+  const paySheet = (rows) => (writeFileSync(file, rows), valley.cli("Ada", ["pay-sheet", file, "--name", "wages, march", "--accept"]));
+  await expect(paySheet("Name,Amount\nBruno,10\nNobody,5\n")).rejects.toThrow("line 3");
+  expect(await read(valley, "Ada", "payments")).toEqual([]);
+
+  await preview("Name;Hours;Amount;Note\nbruno;2;10,50;Hedging\nHugo;1;£5;Ditching\nInes;0;0;\nTotal;3;15,50;\n");
+  await expect(ada.getByRole("list", { name: "Lines" }).getByRole("listitem")).toHaveText(["BrunoHedging10.50", "HugoDitching5.00"]);
+  await inspect(ada, "sheet-preview");
+  await loseAnswer(ada, "/v1/pay-sheet?*");
+  await press(ada, "Pay 15.50");
+  await expect(problem(ada)).toContainText("not answering");
+  await press(ada, "Pay 15.50");
+  await expect(ada.getByText("They are on their way")).toBeVisible();
+  await expect(paySheet("Name,Amount,Note\nBruno,11,Hedging\n")).rejects.toThrow("a sheet of this name had 10.50");
+  expect(await paySheet("Name,Amount,Note\nBruno,10.50,Hedging\nEdith,1,\n")).toContain("1 payments of 1.00 in all");
+  await expect.poll(async () => (await read(valley, "Ada", "payments")).map(({ state }) => state)).toEqual(Array(3).fill("completed"));
+  expect(await Promise.all(["Bruno", "Hugo", "Edith"].map((name) => taken(valley, name)))).toEqual([[1050], [500], [100]]);
+
+  await recover(valley);
+  await expect.poll(async () => (await read(valley, "Ada", "statement")).count).toBe(3);
+  writeFileSync(file, "Name,Amount,Note\nBruno,10.50,Hedging\n");
+  expect(await read(valley, "Ada", "pay-sheet", file, "--name", "Wages, March", "--accept")).toMatchObject({ count: 0 });
+});
+
+test("a bill outlasts a sale, asks for what is left, and goes once it is paid or withdrawn", async ({ valley }) => {
+  const hugo = await valley.open("Hugo", "bills");
+  await follow(hugo, "Send a bill");
+  await follow(hugo, "Ada");
+  await hugo.getByLabel("Amount").fill("30");
+  await hugo.getByLabel("What is it for?").fill("Firewood");
+  await inspect(hugo, "bill-new");
+  await press(hugo, "Send the bill");
+  await expect(heading(hugo, "Bills")).toBeVisible();
+  await valley.cli("Hugo", ["bill", "Ada", "7", "--note", "A slip"]);
+  await valley.cli("Hugo", ["sell", "1", "--customer", "Ada"]);
+  await expect.poll(async () => (await read(valley, "Ada", "inbox")).length).toBe(3);
+  expect((await read(valley, "Hugo", "till")).waiting).toMatchObject([{ amount: 100 }]);
+  const [{ sale }] = (await read(valley, "Ada", "bills")).to_pay;
+  await valley.cli("Ada", ["pay", "Hugo", "10", "--sale", sale, "--wait"]);
+  for (const member of ["Hugo", "Ada"]) await restartWithClockBack(valley, member, -3 * 86_400);
+
+  const [ada, later] = [await valley.open("Ada"), await valley.open("Hugo", "bills")];
+  await expect(later.getByRole("list", { name: "Sent" }).getByRole("listitem")).toHaveText([/20\.00 of 30\.00.*Firewood/, /7\.00/]);
+  await inspect(later, "bills-sent");
+  await expect(ada.getByText("You have 2 bills to pay: 27.00")).toBeVisible();
+  await inspect(ada, "home-bills");
+  await later.getByRole("button", { name: "Withdraw" }).last().click();
+  await follow(ada, "You have 1 bill to pay: 20.00");
+  await expect(heading(ada, "Bills")).toBeVisible();
+  await inspect(ada, "bills-to-pay");
+  await expect((await valley.open("Ada", "chat?name=Hugo")).getByRole("log").getByRole("link")).toHaveText(["Pay 20.00"]);
+  await follow(ada, "Pay 20.00");
+  await press(ada, "Pay 20.00");
+  await expect(heading(ada, "Paid")).toBeVisible();
+  await expect(later.getByRole("list", { name: "Sent" }).getByRole("listitem")).toHaveCount(0);
+  expect((await read(valley, "Ada", "bills")).to_pay).toEqual([]);
+});
+
+test("dues are announced and set up in two taps, and the desk lists who owes", async ({ valley }) => {
+  await pays(valley, "Hugo", "Sam", "2");
+  await pays(valley, "Edith", "Sam", "0.50");
+  await valley.cli("Sam", ["steward", "audit"]);
+  const sam = await valley.open("Sam", "dues", "/site/steward/");
+  await sam.getByLabel("Paid to").fill("Sam");
+  await sam.getByLabel("Each month").fill("2");
+  await press(sam, "Show who owes");
+  const owing = sam.getByRole("region", { name: "Owing" });
+  await expect(owing.getByRole("link", { name: "Edith" })).toContainText("1.50");
+  await expect(owing).not.toContainText("Hugo");
+  await inspect(sam, "dues");
+  expect(await valley.cli("Sam", ["steward", "dues", "Sam", "2", "--first-month", month()])).toContain("2.50 has been collected: 1 are paid up");
+  await press(sam, "Tell the members");
+  const ada = await valley.open("Ada");
+  await expect(ada.getByText("2.00 a month to Sam")).toBeVisible();
+  await inspect(ada, "home-dues");
+  await follow(ada, "Pay them by standing order");
+  await expect(ada.getByLabel("Amount each month")).toHaveValue("2.00");
+  await inspect(ada, "standing-new");
+  await press(ada, "Set it up");
+  await expect(ada.getByRole("region", { name: "Sam Dues" })).toContainText("Next on");
+  await press(ada, "Stop it");
+  await expect(ada.getByRole("region")).toHaveCount(0);
+});
+
+test.describe("over months", () => {
+  test.use({ leaps: true, demoOptions: [["--quiet", "--speed", "20"], { scope: "test" }] });
+  // A demo's handset that has never paid takes itself for a blank one at its next start, and so would pause its orders.
+  test.beforeEach(({ valley }) => pays(valley, "Ada", "Bruno", "1"));
+  const noonOfSecond = (ahead) => new Date(new Date().getFullYear(), new Date().getMonth() + ahead, 2, 12);
+
+  test("rent is paid once a month across a restore, and statements and reports agree", async ({ valley }) => {
+    test.setTimeout(1_800_000);
+    const [months, backup] = [[1, 2, 3].map((ahead) => month(noonOfSecond(ahead))), test.info().outputPath("ada.harrow")];
+    const audit = () => expect(() => valley.cli("Sam", ["steward", "audit"])).toPass({ timeout: 600_000 });
+    await setRent(valley, "10", "--first-month", months[0]);
+    valley.leapTo(noonOfSecond(1));
+    await expect.poll(() => instalments(valley)).toEqual(["completed"]);
+    await valley.cli("Ada", ["backup", backup]);
+    await audit();
+
+    // The backup knows neither of the new rent nor that the second month is paid.
+    await setRent(valley, "11");
+    valley.leapTo(noonOfSecond(2));
+    await expect.poll(() => instalments(valley)).toEqual(["completed", "completed"]);
+    await audit();
+    await recover(valley, "--backup", backup);
+    const ada = await valley.open("Ada");
+    await ada.getByLabel("PIN", { exact: true }).fill("2468");
+    await press(ada, "Unlock");
+    await follow(ada, "Your standing orders are paused");
+    await expect(ada.getByText("It pays nothing until you keep it")).toBeVisible();
+    await inspect(ada, "standing-paused");
+    expect(await instalments(valley)).toEqual(["completed"]);
+    await press(ada, "Keep it");
+    await expect.poll(() => instalments(valley)).toEqual(["confirmation", "completed"]);
+    await follow(ada, "Held");
+    await press(ada, "Cancel it");
+    await expect(heading(ada, "Cancelled, not paid")).toBeVisible();
+    await tab(ada, "Pay");
+    await follow(ada, "Standing orders");
+    await expect(ada.getByText("Next on")).toBeVisible();
+    await inspect(ada, "standing-list");
+
+    valley.leapTo(noonOfSecond(3));
+    await expect.poll(() => instalments(valley)).toEqual(["completed", "released", "completed"]);
+    await audit();
+    expect(await taken(valley, "Hugo")).toEqual([1000, 1100, 1000]);
+    for (const asked of months) {
+      const { accounts } = await read(valley, "Sam", "steward", "report", "--month", asked);
+      for (const name of ["Ada", "Hugo"]) {
+        const { summary } = await read(valley, name, "statement", "--month", asked);
+        expect.soft(accounts.find(({ member }) => member === name), `${name}, ${asked}`).toMatchObject(summary);
+      }
+    }
+    expect(await read(valley, "Sam", "steward", "dues", "Hugo", "12", "--first-month", months[0])).toMatchObject({ collected: 3100, owing: expect.arrayContaining([
+      expect.objectContaining({ member: "Ada", owes: 500, overdue: 0 }), expect.objectContaining({ member: "Ines", owes: 3600, overdue: 2400 })]) });
+  });
+
+  test("a month that a lost handset has paid is found by an order that is set up again, and is not paid by one that is stopped and set up again", async ({ valley }) => {
+    const first = ["--first-month", month(noonOfSecond(1))];
+    await setRent(valley, "10", ...first);
+    valley.leapTo(noonOfSecond(1));
+    await expect.poll(() => instalments(valley)).toEqual(["completed"]);
+    await valley.cli("Ada", ["standing-order", "stop", (await orders(valley))[0].id]);
+    await setRent(valley, "12", ...first);
+    await expect.poll(async () => (await orders(valley))[0].next).toContain(month(noonOfSecond(2)));
+    await recover(valley);
+    await setRent(valley, "10", ...first);
+    await expect.poll(() => instalments(valley)).toEqual(["completed"]);
+    expect(await taken(valley, "Hugo")).toEqual([1000]);
+  });
+});
