@@ -6,6 +6,7 @@
 
 mod folders;
 mod found;
+pub mod komunitin;
 mod layout;
 pub mod pages;
 mod proposal;

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
 use crate::found::check_currency;
+use crate::komunitin::Export;
 use crate::review::Coverage;
 use crate::{Founded, Place, Proposal, Review, found, tables};
 
@@ -43,6 +44,7 @@ pub async fn serve(folder: PathBuf, speed: f64, ready: impl FnOnce(&str)) -> Res
         .route("/v1/proposal", get(show).post(save))
         .route("/v1/import/places", post(import_places))
         .route("/v1/import/members", post(import_members))
+        .route("/v1/import/komunitin", post(import_komunitin))
         .route("/v1/review", get(review).with_state((folder.clone(), LastReview::default())))
         .route("/v1/words", post(make_words))
         .route("/v1/found", post(found_exchange))
@@ -115,14 +117,19 @@ async fn import_members(
     importing: Result<Query<Importing>, QueryRejection>,
     file: Result<Bytes, BytesRejection>,
 ) -> Reply<Import> {
-    let mut proposal = Proposal::read(&folder).map_err(Problem::unfit)?;
-    let Query(Importing { update, accept }) = importing?;
-    let mut imported = proposal.import_members(&file?, update).map_err(Problem::unfit)?;
-    imported.notes.extend(imported.faults.is_empty().then(|| proposal.totals()));
-    if accept {
-        imported.check().and_then(|()| proposal.write(&folder)).map_err(Problem::unfit)?;
-    }
-    Ok(Json(imported))
+    let (Query(Importing { update, accept }), file) = (importing?, file?);
+    Proposal::import(&folder, accept, |it| it.import_members(&file, update)).map(Json).map_err(Problem::unfit)
+}
+
+async fn import_komunitin(
+    State(folder): Folder,
+    importing: Result<Query<Importing>, QueryRejection>,
+    export: Result<Json<Export>, JsonRejection>,
+) -> Reply<Import> {
+    let (Query(Importing { update, accept }), export) = (importing?, export?);
+    Proposal::import(&folder, accept, |it| it.import_komunitin(&export, update))
+        .map(Json)
+        .map_err(Problem::unfit)
 }
 
 /// A review can simulate for minutes. So one runs at a time, the last is kept, and its thread does not delay Ctrl-C.

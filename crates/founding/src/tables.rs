@@ -1,6 +1,7 @@
 //! Places and members as sheets. The same readers take the folder's own files and a spreadsheet's export.
 
 use std::collections::HashMap;
+use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use harrow_daemon::money;
@@ -58,7 +59,9 @@ fn project([latitude, longitude]: [f64; 2], origin: [f64; 2]) -> [f64; 2] {
 /// A `limit` is written as people write money, and is 0 if left out.
 pub fn read_members(file: &[u8], currency: &str) -> Result<Vec<Member>> {
     let mut names = Names::default();
-    members_sheet(file)?.in_currency(currency).convert(|row| read_member(row, &mut names))
+    members_sheet(file)?
+        .in_currency(currency)
+        .convert(|row| read_member(row).and_then(|it| it.check_name(&mut names).map(|()| it)))
 }
 
 /// It is refused if it has sums of money that the exchange would be founded without.
@@ -69,13 +72,18 @@ pub(crate) fn members_sheet(file: &[u8]) -> Result<Sheet> {
     sheet.require_sums_read().map(|()| sheet)
 }
 
-/// `names` are those of the rows above.
-fn read_member(row: &Row, names: &mut Names) -> Result<Member> {
+/// What one row of a sheet says of a member.
+pub(crate) struct Line {
+    pub member: Member,
+    pub has_limit: bool,
+    pub has_balance: bool,
+}
+
+fn read_member(row: &Row) -> Result<Member> {
     let (limit, balance) = (row.limit()?.unwrap_or(0), row.money(BALANCE)?.unwrap_or(0));
     let (name, village) = (row.name()?, row.text(VILLAGE)?);
     let (application, household) = (row.optional(APPLICATION), row.optional(HOUSEHOLD));
-    let member = Member { name, village, limit, balance, application, household, other: row.other_cells() };
-    member.check_name(names).map(|()| member)
+    Ok(Member { name, village, limit, balance, application, household, other: row.other_cells() })
 }
 
 /// Gives a name the capitals and spaces that it has on the map, or in the list of members.
@@ -103,7 +111,7 @@ impl Proposal {
     }
 
     /// A sentence to check against the exchange's earlier books.
-    pub(crate) fn totals(&self) -> String {
+    fn totals(&self) -> String {
         let total = |of: fn(&Member) -> i128| money::show(self.members.iter().map(of).sum::<i128>());
         format!(
             "In all, the limits come to {}, the credits to {} and the debts to {}.",
@@ -113,25 +121,54 @@ impl Proposal {
         )
     }
 
+    /// Tries an import on the plan in this folder, and saves that if it is accepted.
+    pub fn import(
+        folder: &Path,
+        accept: bool,
+        import: impl FnOnce(&mut Self) -> Result<Import>,
+    ) -> Result<Import> {
+        let mut proposal = Self::read(folder)?;
+        let mut imported = import(&mut proposal)?;
+        imported.notes.extend(imported.faults.is_empty().then(|| proposal.totals()));
+        if accept {
+            imported.check().and_then(|()| proposal.write(folder))?;
+        }
+        Ok(imported)
+    }
+
     /// Adds the members on a sheet's sound lines. One that differs from the listed member of its name is a
     /// fault, since it may be someone else, unless the steward has asked to `update`.
     pub fn import_members(&mut self, file: &[u8], update: bool) -> Result<Import> {
         let sheet = members_sheet(file)?.in_currency(&self.terms.currency);
         sheet.require_somebody()?;
+        self.merge_members(&sheet, update, |row| {
+            let [has_limit, has_balance] = [LIMIT, BALANCE].map(|column| !row.optional(column).is_empty());
+            Ok(Some(Line { member: read_member(row)?, has_limit, has_balance }))
+        })
+    }
+
+    /// `read` gives `None` for a row that is to be left out.
+    pub(crate) fn merge_members(
+        &mut self,
+        sheet: &Sheet,
+        update: bool,
+        mut read: impl FnMut(&Row) -> Result<Option<Line>>,
+    ) -> Result<Import> {
         // A spreadsheet is seldom careful of capitals, so the plan's own spelling is kept.
         let listed: HashMap<_, _> = self.members.iter().map(|it| spelling(&it.name)).zip(0..).collect();
         let villages = self.spellings(Kind::Village);
         let (mut in_sheet, mut in_list) = (Names::default(), Names::default());
         self.members.iter().try_for_each(|member| member.check_name(&mut in_list))?;
         let (rows, mut imported) = sheet.convert_each(|row| {
-            let mut member = read_member(row, &mut in_sheet)?;
+            let Some(Line { mut member, has_limit, has_balance }) = read(row)? else { return Ok(None) };
+            member.check_name(&mut in_sheet)?;
             respell(&mut member.village, &villages);
             self.check_home(&member)?;
             let Some(&place) = listed.get(&spelling(&member.name)) else {
-                return member.check_name(&mut in_list).and(member.check_sums()).map(|()| (None, member));
+                return member.check_name(&mut in_list).and(member.check_sums()).map(|()| Some((None, member)));
             };
             let old: &Member = &self.members[place];
-            let member = updated(old, member, row);
+            let member = updated(old, Line { member, has_limit, has_balance });
             ensure!(
                 update || member == *old,
                 "“{}” is listed already, in {} with a limit of {}, and this line differs under “{}”: if it is someone else, add something to tell them apart, and otherwise choose to update those who are listed",
@@ -140,9 +177,9 @@ impl Proposal {
                 money::show(old.limit),
                 changed_headings(old, &member).join("” and “")
             );
-            member.check_sums().map(|()| (Some(place), member))
+            member.check_sums().map(|()| Some((Some(place), member)))
         });
-        for (place, member) in rows {
+        for (place, member) in rows.into_iter().flatten() {
             match place {
                 Some(place) if self.members[place] == member => imported.unchanged += 1,
                 Some(place) => {
@@ -161,7 +198,7 @@ impl Proposal {
 }
 
 /// What the row leaves blank stays as it was.
-fn updated(old: &Member, new: Member, row: &Row) -> Member {
+fn updated(old: &Member, Line { member: new, has_limit, has_balance }: Line) -> Member {
     let or_old = |new: String, old: &String| if new.is_empty() { old.clone() } else { new };
     let mut other = old.other.clone();
     for given in new.other.into_iter().filter(|it| !it.1.is_empty() && !old.other.contains(it)) {
@@ -173,8 +210,8 @@ fn updated(old: &Member, new: Member, row: &Row) -> Member {
     Member {
         name: old.name.clone(),
         village: new.village,
-        limit: if row.optional(LIMIT).is_empty() { old.limit } else { new.limit },
-        balance: if row.optional(BALANCE).is_empty() { old.balance } else { new.balance },
+        limit: if has_limit { new.limit } else { old.limit },
+        balance: if has_balance { new.balance } else { old.balance },
         application: or_old(new.application, &old.application),
         household: or_old(new.household, &old.household),
         other,

@@ -1,10 +1,13 @@
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use harrow_charter::keys::Words;
-use harrow_daemon::{Clock, entropy, words};
+use harrow_daemon::{Clock, FileError, entropy, words};
+use harrow_founding::komunitin::Export;
 use harrow_founding::{Founded, Proposal, found, pages};
 
+use super::wording;
+use crate::member::handset::lines;
 use crate::output;
 
 /// Plan, rehearse and found an exchange, in a browser
@@ -21,10 +24,32 @@ pub struct Args {
     /// With --now: the exchange's last midnight in Unix time, if it is not in this computer's time zone
     #[arg(long, value_name = "SECONDS", requires = "now")]
     midnight: Option<u64>,
+    /// Add to the plan the members in this folder's members.csv and accounts.csv, which Komunitin has exported, and update
+    /// those who are listed. Without --accept it only says what it would do
+    #[arg(long, value_name = "FOLDER", conflicts_with = "now")]
+    komunitin: Option<PathBuf>,
+    /// With --komunitin: the village of whoever lives in a place that is not on the map
+    #[arg(long, requires = "komunitin")]
+    village: Option<String>,
+    #[arg(long, requires = "komunitin")]
+    accept: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    if args.now {
+    if let Some(exported) = args.komunitin {
+        let read = |name| {
+            std::fs::read_to_string(exported.join(name)).reading(&exported.join(name), "export it again")
+        };
+        let export =
+            Export { members: read("members.csv")?, accounts: read("accounts.csv")?, village: args.village };
+        ensure!(Proposal::is_in(&args.folder), "{} holds no plan: draw its map first", args.folder.display());
+        let import = Proposal::import(&args.folder, args.accept, |it| it.import_komunitin(&export, true))?;
+        output::report(
+            &(lines(&Vec::from_iter(wording::import(&import, args.accept).lines()), |it| it.to_string())
+                + "\n"),
+        );
+        return import.check().map_err(|_| anyhow!("nothing can be imported until those lines are mended"));
+    } else if args.now {
         return at_once(&args.folder, args.midnight.map_or_else(Clock::local_midnight_s, Ok)?);
     }
     let serving = pages::serve(args.folder, args.speed, |link| {

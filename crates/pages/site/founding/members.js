@@ -6,7 +6,7 @@ import { withDraft } from "../shared/drafts.js";
 import { money, plural, readMoney } from "../shared/format.js";
 import { search } from "../shared/names.js";
 import { go, link, wake } from "../shared/shell.js";
-import { importer, summaryOf } from "../shared/sheets.js";
+import { importer, previewForm, summaryOf } from "../shared/sheets.js";
 import { change, foundedNote, next, ofKind, plan } from "./plan.js";
 
 const LISTED_MAX = 50;
@@ -23,11 +23,31 @@ const readBalance = (typed) => (/^\s*[-−]/.test(typed) ? -1 : 1) * readMoney(t
 
 const read = (typed) => ({ name: typed.name.trim(), village: typed.village, limit: readMoney(typed.limit, "limit"), balance: readBalance(typed.balance) });
 
-async function previewMembers(file, { update }) {
-  const send = (accept) => post(withQuery("/v1/import/members", { update, accept }), file);
+async function previewAt(path, body, update) {
+  const send = (accept) => post(withQuery(path, { update, accept }), body);
   const found = await send(false);
   const accept = () => send(true).then(wake).then(() => `${plural(found.added + found.updated, "member")} imported.`);
   return { summary: summaryOf(found, "added"), faults: found.faults, accept };
+}
+
+const previewMembers = (file, { update }) => previewAt("/v1/import/members", file, update);
+
+function fromKomunitin() {
+  async function text(name, file) {
+    if (!file.size) throw new Error(`${name}: choose Komunitin’s ${name}.csv`);
+    const bytes = await file.arrayBuffer();
+    try {
+      return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+    } catch {
+      throw new Error(`${name}: ${file.name} is not as Komunitin wrote it: export it again`);
+    }
+  }
+  const preview = async ({ members, accounts, home }) =>
+    previewAt("/v1/import/komunitin", { members: await text("members", members), accounts: await text("accounts", accounts), village: home || null }, true);
+  return h("details", {}, h("summary", {}, "Move in from Komunitin"), previewForm(preview,
+    field("Its members.csv", { name: "members", type: "file", accept: ".csv" }),
+    field("Its accounts.csv", { name: "accounts", type: "file", accept: ".csv" }, "Anyone who is listed already takes Komunitin’s limit and balance."),
+    choice("If their locality is not on the map", "home", [["", "Stop, and say who"], ...ofKind("village").map(({ name }) => [name, `Put them in ${name}`])])));
 }
 
 const hasSteward = ({ members, terms }) => members.some(({ name }) => name === terms.steward);
@@ -66,7 +86,8 @@ export function members() {
   const adding = h("div.card", {}, heading, withDraft("new member", form(add, fields(), h("button", {}, "Add"))));
   const importing = importer("Import members from a spreadsheet", "Columns: name, village, limit and balance. They are added to the list.", previewMembers,
     choice("If someone is listed already", "update", [["false", "Stop, as they may be two people"], ["true", "Update those who are listed"]]));
-  return { title: "Members", refresh, body: [foundedNote(), adding, importing, finder, list, count, next("check", "check the plan")] };
+  const moving = fromKomunitin();
+  return { title: "Members", refresh, body: [foundedNote(), adding, importing, moving, finder, list, count, next("check", "check the plan")] };
 }
 
 export function member({ name }) {
