@@ -95,7 +95,7 @@ impl Stage {
         folder.set_settings(&Settings { clock, ..settings })
     }
 
-    fn blank_mark(&self, node: NodeId) -> Result<()> {
+    pub(crate) fn blank_mark(&self, node: NodeId) -> Result<()> {
         write_durably(&self.folder(node).path().join(MARK_MEMORY), b"")
     }
 
