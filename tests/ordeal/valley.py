@@ -30,6 +30,9 @@ class Valley:
         # A rehearsal of no length furnishes every folder. Nothing was signed in it, so the keys are unused.
         # Its own verdict is that no handset had checked its balance, which is of no interest here.
         self.run("cluster", root / "scenario", "--out", root, "--until", 0, "--speed", self.speed, "--port", options.port, check=False)
+        # These nodes keep no mark, so none of them can tell an old disk from the latest.
+        for settings in root.glob("nodes/*/settings.toml"):
+            settings.write_text(re.sub(r"mark_memory = .*\n", "", settings.read_text()))
         self.is_real_start, self.has_wrong_clocks, self.seed = options.real_start, options.wrong_clocks, options.seed
         self.start_unix_s = int(time.time()) + 3
         for place, (guest, member) in enumerate(self.guests.items()):

@@ -148,7 +148,6 @@ impl Live {
         settings.handset.iter_mut().for_each(|handset| handset.guest = false);
         fs::remove_dir_all(folder.path())?;
         folder.create(&settings, &Keys::default(), Start::Restart)?;
-        self.stage.blank_mark(node)?;
         self.switch_on(node).await
     }
 

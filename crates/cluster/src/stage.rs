@@ -5,10 +5,10 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use harrow_base::Start;
 use harrow_base::radio::TURNAROUND;
+use harrow_base::{Start, Time};
 use harrow_daemon::settings::{HandsetSettings, RelaySettings, Settings};
-use harrow_daemon::{Folder, Keys, Store, sync_parent, write_charter, write_durably};
+use harrow_daemon::{Folder, Keys, MarkMemory, Store, sync_parent, write_charter, write_durably};
 use harrow_radio::kiss::Port;
 use harrow_scenario::{NodeClock, NodeId, Part, Scenario};
 
@@ -84,25 +84,25 @@ impl Stage {
         self.root.join(DIARIES).join(name)
     }
 
-    /// Takes effect when the node next starts. A clock that has been changed has lost its memory too.
+    /// Takes effect when the node next starts. A clock that is new or has been changed has a blank memory.
     pub fn set_clock(&self, node: NodeId, clock: NodeClock) -> Result<()> {
         let (folder, clock) = (self.folder(node), self.layout.node_clock(clock));
         let settings = folder.settings()?;
-        if settings.clock == clock {
+        if settings.clock == clock && settings.mark_memory.is_some() {
             return Ok(());
         }
-        self.blank_mark(node)?;
-        folder.set_settings(&Settings { clock, ..settings })
-    }
-
-    pub(crate) fn blank_mark(&self, node: NodeId) -> Result<()> {
-        write_durably(&self.folder(node).path().join(MARK_MEMORY), b"")
+        write_durably(&folder.path().join(MARK_MEMORY), b"")?;
+        folder.set_settings(&Settings { clock, mark_memory: Some(MARK_MEMORY.into()), ..settings })
     }
 
     /// Leaves a node as real set-up does, ready for its first start.
     pub fn set_up(&self, node: NodeId) -> Result<()> {
+        let (Self { scenario, .. }, folder) = (self, self.folder(node));
         self.furnish(node, Start::Restart)?;
-        Ok(Store::open(&self.folder(node).database())?.keep(&self.scenario.set_up(node))?)
+        self.set_clock(node, first_clock(scenario, node))?;
+        let mut store = Store::open(&folder.database())?;
+        store.mark_in(&MarkMemory::new(folder.path(), Some(MARK_MEMORY.as_ref()), None)?)?;
+        Ok(store.save(&scenario.set_up_with_mark(node), Time::ZERO, &[])?)
     }
 
     /// Gives a node its settings and its keys.
@@ -111,7 +111,7 @@ impl Stage {
         let mut settings = Settings {
             charter: Path::new("../..").join(CHARTER),
             api_port: 0,
-            mark_memory: Some(MARK_MEMORY.into()),
+            mark_memory: None,
             clock: layout.node_clock(first_clock(scenario, node)),
             plan: layout::plan(scenario),
             relay: None,
@@ -145,7 +145,6 @@ impl Stage {
             }
         };
         self.folder(node).create(&settings, &keys, start)?;
-        self.blank_mark(node)?;
         match scenario.charter.steward() {
             Some(steward) if scenario.node(node).part == Part::Handset(steward.handset) => {
                 self.folder(node).set_steward_key(&scenario.steward_seed())
