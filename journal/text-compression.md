@@ -40,5 +40,25 @@ the gap. Dropout, meant to cure the same thing, made it worse.
 **Our own coder.** Range coders such as `constriction`'s end on whole words. Ours is about 100 lines, and ends on the
 shortest fraction, which the seal then packs against the header to the bit. We did not build the other to compare.
 
-**Not done.** Other scripts get no compression, and cost at most one byte more than plain. A valley that writes
-another language should train its own model.
+## Other languages
+
+The built-in model gives other scripts no compression, so a Russian line of 109 bytes took 110.
+
+| option | verdict |
+|---|---|
+| Ship six models | 1.7 MB in every handset, and it needs six corpora of chat that may be shipped, which we did not find. It serves no seventh language, and no dialect |
+| **Learn from the steward's sample at the founding** | Chosen. The charter grows by 290 kB, which a pocket handset reads in place. It cannot be changed later: an amendment of that size would take hours of every relay's airtime |
+
+The trainer was made for 20 MB read once, and we first guessed that a small sample would be over-fitted. It was under-trained. Mean whole bytes for 800 unseen lines:
+
+| passes, rate, least count of a familiar clue | Spanish, 20 kB | 200 kB | Hindi, 20 kB | 200 kB |
+|---|--:|--:|--:|--:|
+| 1, 0.01, 1 (as it was) | 24.8 | 18.7 | 21.0 | 13.0 |
+| 1, 0.01, 3 | 24.8 | 18.7 | 20.8 | 13.0 |
+| 4, 0.01, 6 | 21.3 | 16.8 | 15.9 | 10.0 |
+| 4, 0.04, 3 | 20.2 | 16.1 | 14.1 | 8.8 |
+| 4, 0.08, 3 | 20.2 | 16.1 | 13.8 | 8.6 |
+| **8, 0.04, 6** | 19.7 | 16.0 | 13.5 | 8.6 |
+
+Those two languages chose the settings, and the other four in [founding.md](../docs/founding.md#another-language) did not. No sample was real chat.
+The clues now count characters, where they counted bytes, so that six of them reach back as far in any script. That was not measured by itself. It leaves the built-in model as it was on ASCII: 16.90 bytes.

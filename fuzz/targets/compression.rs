@@ -1,18 +1,18 @@
 //! Any bytes expand or are refused, and any text comes back as it was.
 #![no_main]
 
-use harrow_post::BODY_BYTES_MAX;
-use harrow_post::compress::{compress, expand};
+use harrow_language::{BODY_BYTES_MAX, Model, compress, expand};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let model = Model::default();
     match input {
         [0, body @ ..] if body.len() <= BODY_BYTES_MAX => {
             let Ok(body) = str::from_utf8(body) else { return };
-            let packed = compress(body);
+            let packed = compress(body, &model);
             assert!(packed.len() <= body.len() + 1);
-            assert_eq!(expand(&packed).as_deref(), Ok(body));
+            assert_eq!(expand(&packed, &model).as_deref(), Ok(body));
         }
-        [_, packed @ ..] => assert!(expand(packed).unwrap_or_default().len() <= BODY_BYTES_MAX),
+        [_, packed @ ..] => assert!(expand(packed, &model).unwrap_or_default().len() <= BODY_BYTES_MAX),
         [] => {}
     }
 });

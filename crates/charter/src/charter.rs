@@ -43,6 +43,8 @@ pub struct Charter {
     pub turnaround_ms: u16,
     /// Since format 4. Each is under the vacancy that was made for them, which gives their village. Anyone may fill it.
     pub listed: ByMember<Listed>,
+    /// Since format 5. It compresses every text.
+    pub language: harrow_language::Model,
     /// See [`Self::intern`].
     #[serde(skip)]
     pub derived: Tables,
@@ -150,6 +152,7 @@ impl Charter {
             numbering,
             turnover: Turnover::default(),
             openings: ByMember::default(),
+            language: harrow_language::Model::default(),
             listed: ByMember::default(),
             derived: Tables::default(),
             turnaround_ms: TURNAROUND_MS,

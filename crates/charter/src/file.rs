@@ -52,6 +52,7 @@ fn defaults_added_by(format: u16) -> Vec<u8> {
         2 => postcard::to_allocvec(&Turnover::default()),
         3 => postcard::to_allocvec(&(BTreeMap::<MemberId, OpeningBalance>::new(), TURNAROUND_MS)),
         4 => postcard::to_allocvec(&BTreeMap::<MemberId, Listed>::new()),
+        5 => postcard::to_allocvec(&harrow_language::Model::default()),
         _ => Ok(Vec::new()),
     };
     encoded.expect("it is plain data")

@@ -56,6 +56,7 @@ impl ImageWriter {
         mem::take(&mut rest.openings).write(&mut lists);
         mem::take(&mut rest.listed).write(&mut lists);
         mem::take(&mut rest.stewardship.recovery).write(&mut lists);
+        lists.add(mem::take(&mut rest.language).bytes());
         lists.add(&mem::take(&mut rest.relays));
         rest.wards.iter_mut().for_each(|ward| lists.add(&mem::take(&mut ward.members)));
         rest.survey.sites.iter_mut().for_each(|site| lists.add_links(&mem::take(&mut site.links)));
@@ -96,6 +97,7 @@ impl Charter {
         charter.openings.read(&mut tables)?;
         charter.listed.read(&mut tables)?;
         charter.stewardship.recovery.read(&mut tables)?;
+        charter.language = harrow_language::Model::from_bytes(tables.read()?.into()).map_err(|_| BadImage)?;
         charter.relays = tables.read()?.into();
         for ward in &mut charter.wards {
             ward.members = tables.read()?.into();

@@ -75,6 +75,7 @@ pub fn draft(visitors: &[String]) -> Draft {
     // A clone is the one way for a scenario to have a radio that is no household's.
     let spare = Verb::Clone { member: SHOPPER.into(), handset: SPARE.into(), spot: MARKET.into() };
     Draft {
+        sample: None,
         settings: Settings {
             seed: 1,
             start_hour: 9.0,

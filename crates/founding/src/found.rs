@@ -128,6 +128,7 @@ fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
         Charter::found(Founding { name, network_key, band, survey, nearby_km, relays, handsets, members })?;
     (charter.openings, charter.turnaround_ms) = (openings.into_iter().collect(), terms.turnaround_ms);
     charter.listed = to_come.into_iter().collect();
+    charter.language = harrow_scenario::sample::learn_language(proposal.sample.as_deref())?;
     charter.mark_as_newly_founded();
     let handset = desk.expect("the steward is one of the members");
     let household = charter.handset(handset).members;

@@ -1,4 +1,4 @@
-//! An exchange before it is founded, and the three files that hold it.
+//! An exchange before it is founded, and the files that hold it.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -31,6 +31,9 @@ pub struct Proposal {
     pub terms: Terms,
     pub places: Vec<Place>,
     pub members: Vec<Member>,
+    /// Texts in the valley's language. Its file is only ever read.
+    #[serde(skip)]
+    pub sample: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -134,6 +137,7 @@ impl Proposal {
             places: tables::read_places(&bytes(PLACES)?).context(PLACES)?,
             members: tables::read_members(&members, &terms.currency).context(MEMBERS)?,
             terms,
+            sample: harrow_scenario::sample::read_sample(folder)?,
         };
         let notes =
             tables::members_sheet(&members)?.notes().iter().map(|it| format!("{MEMBERS}: {it}")).collect();

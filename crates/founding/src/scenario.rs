@@ -100,6 +100,7 @@ impl Proposal {
             radio: self.terms.radio,
         };
         Draft {
+            sample: None,
             settings,
             sites: survey.sites.iter().enumerate().map(site_row).collect(),
             links: links.collect(),

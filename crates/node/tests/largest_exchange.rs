@@ -85,6 +85,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         members: (0..MEMBERS).filter(|&member| ward_of(member) == index).map(MemberId::at).collect(),
     };
     Arc::new(Charter {
+        language: Default::default(),
         derived: Default::default(),
         turnaround_ms: harrow_base::radio::TURNAROUND_MS,
         name: "Sixteen valleys".into(),

@@ -33,6 +33,7 @@ fn two_towns() -> Draft {
     let people = [("ann", "west-green"), ("bob", "west-green"), ("eve", "east-green")];
     let radio = Band::EU868;
     Draft {
+        sample: None,
         settings: Settings {
             seed: 1,
             start_hour: 8.0,

@@ -7,9 +7,9 @@ use harrow_base::radio::Purpose;
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, Class, MemberId, Parcel, Tenancy, Urgency};
+use harrow_language::{Model, compress, expand};
 
 use crate::Effects;
-use crate::compress::{compress, expand};
 use crate::incoming::{Incoming, Letter};
 use crate::lineage::Life;
 use crate::outgoing::Outgoing;
@@ -130,6 +130,7 @@ impl Conversation {
         now: Time,
         mut input: Reader,
         age: Option<Duration>,
+        language: &Model,
         effects: &mut Effects,
     ) -> Result<Heard, Unreadable> {
         let context = Context {
@@ -146,7 +147,7 @@ impl Conversation {
         self.is_real = true;
         match message {
             Message::Text { at, tenure: _, chain, ack, key, waited_min } => {
-                let (body, is_heeded) = (expand(&body)?, self.incoming.listens_to(at.life));
+                let (body, is_heeded) = (expand(&body, language)?, self.incoming.listens_to(at.life));
                 if let Some(ack) = ack {
                     self.outgoing.handle_ack(now, ack.position, effects);
                 }
@@ -207,6 +208,7 @@ impl Conversation {
         &mut self,
         now: Time,
         date: Option<Time>,
+        language: &Model,
         dice: &mut Dice,
         effects: &mut Effects,
     ) {
@@ -225,7 +227,8 @@ impl Conversation {
                 key: text.key,
                 waited_min: text.waited_min,
             };
-            let parcel = self.envelope.parcel(&message, &compress(text.body), Urgency::Text, purpose);
+            let parcel =
+                self.envelope.parcel(&message, &compress(text.body, language), Urgency::Text, purpose);
             text.parcel.clone_from(&parcel.bytes);
             effects.parcels.push(parcel);
         }

@@ -7,7 +7,6 @@
 
 extern crate alloc;
 
-pub mod compress;
 mod conversation;
 mod inbox;
 mod incoming;
@@ -34,8 +33,7 @@ pub use pace::{LATE_ARRIVAL, Load};
 pub use post::{Heading, Post};
 pub use store::IdempotencyKey;
 
-/// The longest body of a text.
-pub const BODY_BYTES_MAX: usize = 1000;
+pub use harrow_language::BODY_BYTES_MAX;
 
 /// Where a member has put a text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

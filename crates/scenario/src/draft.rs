@@ -8,6 +8,7 @@ use harrow_base::radio::Band;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Placed, ScenarioError};
+use crate::sample::{SAMPLE, read_sample};
 use crate::tables::{self, read_text};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -21,6 +22,8 @@ pub struct Draft {
     pub handsets: Vec<HandsetRow>,
     pub members: Vec<MemberRow>,
     pub events: Vec<Line>,
+    /// Texts in the valley's language, one to a line, unless that is English.
+    pub sample: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -190,6 +193,7 @@ impl Draft {
             handsets: tables::handsets(folder)?,
             members: tables::members(folder)?,
             events,
+            sample: read_sample(folder)?,
         })
     }
 
@@ -203,6 +207,12 @@ impl Draft {
         match self.survey.as_deref() {
             Some(rows) => write_table(&survey, link_headings, rows)?,
             None if survey.exists() => fs::remove_file(survey).at(SURVEY)?,
+            None => {}
+        }
+        let sample = folder.join(SAMPLE);
+        match &self.sample {
+            Some(texts) => fs::write(sample, texts).at(SAMPLE)?,
+            None if sample.exists() => fs::remove_file(sample).at(SAMPLE)?,
             None => {}
         }
         write_table(&folder.join(HANDSETS), "handset,home", &self.handsets)?;

@@ -16,6 +16,7 @@ mod join;
 mod names;
 pub mod promises;
 mod record;
+pub mod sample;
 mod scale;
 mod scenario;
 pub mod spending;

@@ -367,7 +367,8 @@ fn charter(
     // The steward has measured it with `harrow link-test`.
     let turnaround_ms =
         harrow_base::radio::TURNAROUND_MS.saturating_add(draft.settings.hardware.handset_lag_ms);
+    let language = crate::sample::learn_language(draft.sample.as_deref())?;
     Charter::found(Founding { name, network_key, band, survey, nearby_km, relays, handsets, members })
-        .map(|charter| Charter { turnaround_ms, ..charter })
+        .map(|charter| Charter { turnaround_ms, language, ..charter })
         .at(SITES)
 }

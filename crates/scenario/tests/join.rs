@@ -21,6 +21,7 @@ fn valley() -> Draft {
     let radio = Band::EU868;
     let member = |n| MemberRow { member: format!("m{n}"), handset: format!("h{n}"), credit_limit: 100 };
     Draft {
+        sample: None,
         settings: Settings {
             seed: 1,
             start_hour: 8.0,

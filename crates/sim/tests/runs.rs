@@ -34,6 +34,21 @@ fn paid_at(scenario: &Scenario, run: &Run) -> Time {
     Fates::of(scenario, &run.record).payments[0].arrived.unwrap()
 }
 
+#[test]
+fn a_text_in_the_valleys_own_language_arrives_in_fewer_bytes() {
+    let body = |hour| format!("Встретимся завтра на рынке у сырной лавки, около {hour} часов");
+    let sent = |sample: Option<String>| {
+        let verb = Verb::Text { id: "t".into(), sender: "m0".into(), recipient: "m1".into(), body: body(7) };
+        let (scenario, run) =
+            play(&Draft { events: vec![Line { t: 3600.0, verb }], sample, ..QUIET.draw(1) });
+        assert_eq!(promises::check(&scenario, &run.record), []);
+        let frames = run.record.frames.iter().filter(|it| (3600..3605).contains(&it.at.as_secs()));
+        frames.map(|it| it.bytes).max().unwrap()
+    };
+    let (english, own) = (sent(None), sent(Some(String::from_iter((8..200).map(|it| body(it) + "\n")))));
+    assert!(own < english / 2, "{own} bytes for {english}");
+}
+
 /// Two seats are off while the stallholder pays. The ward then loses power, some of the five that signed are wiped, and
 /// the others come back an hour late. Meanwhile an old backup of the handset pays at the same number.
 #[test]

@@ -86,6 +86,29 @@ fn the_folder_that_is_founded_is_the_one_that_was_planned_and_played() {
     assert!(Folder::at(exchange.at("founded/blank-handset")).is_blank().unwrap());
 }
 
+#[test]
+fn an_exchange_learns_its_language_from_a_sample_however_that_was_saved() {
+    let sample = String::from_iter((0..500).map(|it| format!("Nos vemos mañana a las {it}\n")));
+    let found = |file: &[u8]| {
+        let exchange = Exchange::with(SEVENTH, "");
+        fs::write(exchange.at("sample-texts.txt"), file).unwrap();
+        succeeds(&mut exchange.run("found", &["--now"]));
+        Folder::at(exchange.at("founded/blank-handset")).charter().unwrap().language
+    };
+    let language = found(sample.as_bytes());
+    assert_ne!(language, Default::default());
+    let from_notepad = format!("\u{feff}{}", sample.replace('\n', "\r\n"));
+    assert_eq!(found(&Vec::from_iter(from_notepad.encode_utf16().flat_map(u16::to_le_bytes))), language);
+
+    let latin_1 = Vec::from_iter(sample.chars().map(|it| it as u8));
+    for (file, cause) in [(&latin_1[..], "UTF-8"), (b"Hola", "too little")] {
+        let exchange = Exchange::with(SEVENTH, "");
+        fs::write(exchange.at("sample-texts.txt"), file).unwrap();
+        let said = fails(&mut exchange.run("found", &["--now"]));
+        assert!(said.contains("sample-texts.txt") && said.contains(cause), "{said}");
+    }
+}
+
 /// Seven relays cope with a market of 40 members.
 #[test]
 fn a_plan_that_a_burst_from_home_would_jam_is_not_passed() {

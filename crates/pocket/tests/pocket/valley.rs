@@ -137,6 +137,7 @@ fn draft(members: usize) -> Draft {
         credit_limit: 20_000,
     };
     Draft {
+        sample: None,
         settings: Settings {
             seed: 1,
             start_hour: 9.0,

@@ -48,6 +48,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         market: None,
     };
     Arc::new(Charter {
+        language: harrow_language::Model::default(),
         stewardship: Default::default(),
         openings: Default::default(),
         listed: Default::default(),

@@ -24,6 +24,7 @@ impl Drawer {
     fn blank(seed: u64, start_hour: f64, channels: u8) -> Self {
         let radio = Band { channels, ..Band::EU868 };
         let draft = Draft {
+            sample: None,
             settings: Settings {
                 seed,
                 start_hour,

@@ -1,23 +1,32 @@
-//! Trains the text model by gradient descent: `train_model LINES WEIGHTS`. See `model/README.md`.
+//! Trains a model on a sample of texts, by gradient descent.
 
-#[path = "../src/compress/clues.rs"]
-mod clues;
-#[path = "../src/compress/shape.rs"]
-mod shape;
+use alloc::collections::BinaryHeap;
+use alloc::vec;
+use alloc::vec::Vec;
+use core::array;
+use core::cmp::Reverse;
+use core::ops::RangeInclusive;
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
-use std::{array, env, fs, io};
-
-use clues::{CLUES, END, Reading};
 use harrow_base::Dice;
+use hashbrown::HashMap;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use shape::*;
 
+use crate::clues::{CLUES, END, Reading};
+use crate::shape::*;
+use crate::{BODY_BYTES_MAX, Model};
+
+/// How much text a sample may have.
+pub const SAMPLE_BYTES: RangeInclusive<usize> = 10_000..=20_000_000;
 /// How many of the commonest clues pass the filter.
 const FAMILIAR_CLUES: usize = 30_000;
-/// The size of a step at first. It falls evenly to zero over one pass.
-const RATE: f32 = 0.01;
+/// A clue that is rarer teaches only the sample's own lines.
+const FAMILIAR_COUNT_MIN: u32 = 6;
+/// The size of a step at first. It falls evenly to zero as the training goes on.
+const RATE: f32 = 0.04;
+/// A short sample is read again until so much has been read, or so often.
+const BYTES_READ: usize = 4_000_000;
+const PASSES_MAX: usize = 8;
 /// A fork's row is in every guess, so it takes smaller steps.
 const FORK_RATE: f32 = 0.25;
 
@@ -58,7 +67,11 @@ fn fill_filter(lines: &[&[u8]]) -> Vec<u8> {
     for clue in lines.iter().flat_map(|line| places(line)).flat_map(|(clues, _)| clues) {
         *counts.entry(clue).or_default() += 1;
     }
-    let mut ranked: Vec<_> = counts.into_iter().map(|(clue, count)| (Reverse(count), clue)).collect();
+    let mut ranked: Vec<_> = counts
+        .into_iter()
+        .filter(|it| it.1 >= FAMILIAR_COUNT_MIN)
+        .map(|(clue, count)| (Reverse(count), clue))
+        .collect();
     ranked.sort_unstable();
     let mut filter = vec![0; FILTER_BYTES];
     for (byte, bit) in ranked.iter().take(FAMILIAR_CLUES).map(|&(_, clue)| filter_bit(clue)) {
@@ -67,7 +80,7 @@ fn fill_filter(lines: &[&[u8]]) -> Vec<u8> {
     filter
 }
 
-/// The model of `src/compress/model.rs`, before its numbers are rounded.
+/// The model of `model.rs`, before its numbers are rounded.
 struct Learner {
     rows: Vec<[f32; WIDTH]>,
     forks: Vec<[f32; WIDTH]>,
@@ -98,7 +111,7 @@ impl Learner {
             let (slots, own) = (clues.map(|clue| slot(clue, fork)), &mut self.forks[usize::from(fork)]);
             let log_odds = own.iter().zip(hidden).map(|(own, hidden)| own * hidden).sum::<f32>()
                 + slots.iter().map(|&slot| self.weights[slot]).sum::<f32>();
-            let chance = 1.0 / (1.0 + (-log_odds.clamp(-LOG_ODDS_MAX as f32, LOG_ODDS_MAX as f32)).exp());
+            let chance = 1.0 / (1.0 + libm::expf(-log_odds.clamp(-LOG_ODDS_MAX as f32, LOG_ODDS_MAX as f32)));
             let step = rate * (f32::from(rank >= first_right) - chance);
             slots.into_iter().for_each(|slot| nudge(&mut self.weights[slot], step, ODDS_SCALE));
             for unit in 0..WIDTH {
@@ -115,22 +128,63 @@ impl Learner {
     fn rounded(&self) -> Vec<u8> {
         let rows = self.rows.iter().chain(&self.forks).flatten().map(|number| number * ROW_SCALE as f32);
         let weights = self.weights.iter().map(|weight| weight * ODDS_SCALE as f32);
-        rows.chain(weights).map(|number| (number.round() as i8).cast_unsigned()).collect()
+        rows.chain(weights).map(|number| (libm::roundf(number) as i8).cast_unsigned()).collect()
     }
 }
 
-fn main() -> io::Result<()> {
-    let [_, input, output] = &env::args().collect::<Vec<_>>()[..] else {
-        return Err(io::Error::other("usage: train_model LINES WEIGHTS"));
-    };
-    let text = fs::read_to_string(input)?;
-    let lines: Vec<_> = text.lines().map(str::as_bytes).collect();
-    let ((bytes, lefts), filter, mut learner) = (grow_tree(&lines), fill_filter(&lines), Learner::new());
-    for (done, line) in lines.iter().enumerate() {
-        let rate = RATE * (1.0 - done as f32 / lines.len() as f32);
-        for (clues, byte) in places(line) {
-            learner.learn(Tree { bytes: &bytes, lefts: &lefts }, familiar(clues, &filter), byte, rate);
-        }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadSample {
+    #[error("it has {0} bytes of text, which is too little to learn a language from: give at least {min}", min = SAMPLE_BYTES.start())]
+    Short(usize),
+    #[error("it has {0} bytes: keep it to {max}", max = SAMPLE_BYTES.end())]
+    Long(usize),
+    #[error(
+        "line {0} is longer than a text can be: put one text on each line, of at most {BODY_BYTES_MAX} bytes"
+    )]
+    LongLine(usize),
+}
+
+/// The sample's texts, which are one to a line.
+fn texts(sample: &str) -> Result<Vec<&[u8]>, BadSample> {
+    if sample.len() > *SAMPLE_BYTES.end() {
+        return Err(BadSample::Long(sample.len()));
     }
-    fs::write(output, [bytes, lefts, filter, learner.rounded()].concat())
+    let lines = sample.lines().flat_map(|line| line.split('\r')).map(|line| line.trim().as_bytes());
+    if let Some(place) = lines.clone().position(|line| line.len() > BODY_BYTES_MAX) {
+        return Err(BadSample::LongLine(place + 1));
+    }
+    let texts = Vec::from_iter(lines.filter(|line| !line.is_empty()));
+    let size = texts.iter().map(|it| it.len()).sum();
+    if size < *SAMPLE_BYTES.start() { Err(BadSample::Short(size)) } else { Ok(texts) }
+}
+
+impl Model {
+    /// Whether it could be [trained](Self::train) on this.
+    pub fn check_sample(sample: &str) -> Result<(), BadSample> {
+        texts(sample).map(drop)
+    }
+
+    /// One sample always gives the same model.
+    pub fn train(sample: &str) -> Result<Self, BadSample> {
+        let mut lines = texts(sample)?;
+        let ((bytes, lefts), filter, mut learner) = (grow_tree(&lines), fill_filter(&lines), Learner::new());
+        let passes = (BYTES_READ / lines.iter().map(|it| it.len()).sum::<usize>()).clamp(1, PASSES_MAX);
+        let mut dice = Dice::seed_from_u64(2);
+        for pass in 0..passes {
+            lines.shuffle(&mut dice);
+            for (done, line) in (pass * lines.len()..).zip(&lines) {
+                let rate = RATE * (1.0 - done as f32 / (passes * lines.len()) as f32);
+                for (clues, byte) in places(line) {
+                    learner.learn(
+                        Tree { bytes: &bytes, lefts: &lefts },
+                        familiar(clues, &filter),
+                        byte,
+                        rate,
+                    );
+                }
+            }
+        }
+        Ok(Self::try_from([bytes, lefts, filter, learner.rounded()].concat())
+            .expect("it has a model's shape"))
+    }
 }

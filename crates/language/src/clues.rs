@@ -1,4 +1,4 @@
-//! What the model looks at to guess the next byte. The trainer compiles this same file.
+//! What the model looks at to guess the next byte.
 
 pub const CLUES: usize = 13;
 /// The byte that ends a body. UTF-8 never uses it.
@@ -7,8 +7,10 @@ pub const END: u8 = 0xff;
 /// The text so far, summed up.
 #[derive(Default)]
 pub struct Reading {
-    /// The last eight bytes in lower case, the latest lowest.
+    /// The last eight characters in lower case, the latest lowest. Each is folded into a byte.
     recent: u64,
+    /// The bytes of a character that is not yet whole, the latest lowest.
+    begun: u32,
     word: u64,
     word_before: u64,
     /// Whether each of the latest letters was a capital, the latest lowest.
@@ -22,24 +24,35 @@ pub struct Reading {
 
 impl Reading {
     pub fn push(&mut self, byte: u8) {
-        let lower = u64::from(byte.to_ascii_lowercase());
-        if byte.is_ascii_alphanumeric() || byte == b'\'' || !byte.is_ascii() {
+        self.begun = self.begun << 8 | u32::from(byte);
+        let bytes = self.begun.to_be_bytes();
+        let bytes = &bytes[(self.begun.leading_zeros() as usize / 8).min(3)..];
+        match str::from_utf8(bytes) {
+            Err(error) if error.error_len().is_none() => {}
+            whole => self.push_char(whole.ok().and_then(|it| it.chars().next()).unwrap_or_default()),
+        }
+    }
+
+    fn push_char(&mut self, character: char) {
+        self.begun = 0;
+        let lower = u64::from(character.to_lowercase().next().unwrap_or(character));
+        if character.is_ascii_alphanumeric() || character == '\'' || !character.is_ascii() {
             self.word = mix(self.word ^ lower);
         } else if self.word != 0 {
             self.word_before = core::mem::take(&mut self.word);
         }
-        if byte.is_ascii_alphabetic() {
-            let capital = u8::from(byte.is_ascii_uppercase());
+        if character.is_alphabetic() {
+            let capital = u8::from(character.is_uppercase());
             self.capitals = self.capitals << 1 | capital;
             if !core::mem::replace(&mut self.is_mid_sentence, true) {
                 self.openers = self.openers << 2 | 2 | capital;
             }
-        } else if byte.is_ascii_punctuation() && byte != b'\'' {
+        } else if character.is_ascii_punctuation() && character != '\'' {
             let continues = (self.recent as u8).is_ascii_punctuation();
             self.marks = if continues { (self.marks << 8 | lower) & 0xff_ffff } else { lower };
-            self.is_mid_sentence &= !b".!?".contains(&byte);
+            self.is_mid_sentence &= !".!?".contains(character);
         }
-        self.recent = self.recent << 8 | lower;
+        self.recent = self.recent << 8 | if character.is_ascii() { lower } else { 0x80 | (lower % 127) };
     }
 
     /// One hash for each way of looking at `past`, which must be all that was pushed.
@@ -69,7 +82,7 @@ impl Reading {
             echo(past),
         ];
         for (clue, kind) in clues.iter_mut().zip(1..) {
-            *clue = mix(*clue ^ kind << 56);
+            *clue = mix(*clue ^ kind << 56 ^ u64::from(self.begun).wrapping_mul(0x9e37_79b9_7f4a_7c15));
         }
         clues
     }

@@ -1,6 +1,6 @@
-//! The size and layout of the model. The trainer compiles this same file.
+//! The size and layout of the model.
 //!
-//! `model/weights.bin` holds, in this order: the tree's bytes and its forks, the filter of familiar
+//! A model holds, in this order: the tree's bytes and its forks, the filter of familiar
 //! clues, the clues' rows, the forks' rows, and the direct weights. Rows and weights are signed bytes.
 
 use super::clues::CLUES;
@@ -11,6 +11,7 @@ pub const FILTER_BYTES: usize = 30_000;
 pub const WIDTH: usize = 32;
 pub const ROWS: usize = 4096;
 pub const WEIGHTS: usize = 120_000;
+pub const MODEL_BYTES: usize = 2 * FORKS + 1 + FILTER_BYTES + (ROWS + FORKS) * WIDTH + WEIGHTS;
 
 /// A row's numbers count in these parts of one.
 pub const ROW_SCALE: i32 = 64;
@@ -29,6 +30,11 @@ pub struct Tree<'a> {
 }
 
 impl Tree<'_> {
+    /// Whether every byte is a leaf, and every fork has leaves on both sides.
+    pub fn is_whole(&self) -> bool {
+        (0..=u8::MAX).all(|byte| self.bytes.contains(&byte)) && forks_are_sound(self.lefts)
+    }
+
     pub fn rank(&self, byte: u8) -> usize {
         self.bytes.iter().position(|&leaf| leaf == byte).expect("every byte is a leaf")
     }
@@ -46,6 +52,13 @@ impl Tree<'_> {
         }
         self.bytes[first]
     }
+}
+
+/// Those of a tree with one leaf more.
+fn forks_are_sound(lefts: &[u8]) -> bool {
+    let Some((&left, rest)) = lefts.split_first() else { return true };
+    let sides = usize::from(left).checked_sub(1).and_then(|forks| rest.split_at_checked(forks));
+    sides.is_some_and(|(left, right)| forks_are_sound(left) && forks_are_sound(right))
 }
 
 /// The byte and the bit of the filter that say whether training met this clue often.
