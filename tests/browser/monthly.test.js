@@ -114,6 +114,13 @@ test("dues are announced and set up in two taps, and the desk lists who owes", a
   await expect(ada.getByRole("region")).toHaveCount(0);
 });
 
+test("an order that is due as it is set up goes at once, though its day was before the founding", async ({ valley }) => {
+  test.skip(new Date().getDate() === 1 && new Date().getHours() < 5, "its hour may not have come");
+  await setRent(valley, "10", "--first-month", month());
+  expect(await instalments(valley)).toHaveLength(1);
+  await expect.poll(() => taken(valley, "Hugo")).toEqual([1000]);
+});
+
 test.describe("over months", () => {
   test.use({ leaps: true, demoOptions: [["--quiet", "--speed", "20"], { scope: "test" }] });
   // A demo's handset that has never paid takes itself for a blank one at its next start, and so would pause its orders.
@@ -125,6 +132,7 @@ test.describe("over months", () => {
     const [months, backup] = [[1, 2, 3].map((ahead) => month(noonOfSecond(ahead))), test.info().outputPath("ada.harrow")];
     const audit = () => expect(() => valley.cli("Sam", ["steward", "audit"])).toPass({ timeout: 600_000 });
     await setRent(valley, "10", "--first-month", months[0]);
+    await audit();
     valley.leapTo(noonOfSecond(1));
     await expect.poll(() => instalments(valley)).toEqual(["completed"]);
     await valley.cli("Ada", ["backup", backup]);

@@ -1,6 +1,6 @@
 //! The local HTTP API, as `docs/api.md` describes it.
 //!
-//! To add to it, give [`handset`] or [`relay`] a route whose handler calls [`Handle::ask`], put its JSON
+//! To add to it, give [`handset`] or [`relay`] an `api_route` whose handler calls [`Handle::ask`], put its JSON
 //! in [`forms`], and fail with a [`Problem`].
 
 pub mod account;
@@ -18,6 +18,7 @@ pub mod locks;
 pub mod lodger;
 pub(crate) mod muting;
 pub mod names;
+mod openapi;
 pub mod pay_sheet;
 mod phone_guard;
 pub mod phones;

@@ -4,10 +4,11 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use harrow_base::Time;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// Turns the machine's time into the exchange's. Every node of an exchange has the same one.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Clock {
     /// When the clock starts, which is the midnight before the exchange's founding. Until then it stands still.
@@ -24,7 +25,7 @@ pub struct Clock {
 }
 
 /// A stretch in which a clock runs `factor` times slower. Its times are the machine's, from the clock's start.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Slowdown {
     pub after_s: f64,
@@ -108,7 +109,7 @@ impl Clock {
 }
 
 /// How often the machine, and not the radio, was what something waited for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Lag {
     pub steps: u64,
     pub late: u64,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use jiff::Timestamp;
-use jiff::civil::Date;
+use jiff::civil::{Date, DateTime};
 use jiff::tz::TimeZone;
 
 use crate::Clock;
@@ -92,9 +92,12 @@ pub struct Almanac {
 }
 
 impl Almanac {
+    pub fn moment(&self, reading_s: f64) -> DateTime {
+        Timestamp::try_from(self.clock.date(reading_s)).map_or(DateTime::MAX, |it| self.zone.to_datetime(it))
+    }
+
     pub fn day(&self, reading_s: f64) -> Date {
-        Timestamp::try_from(self.clock.date(reading_s))
-            .map_or(Date::MAX, |it| self.zone.to_datetime(it).date())
+        self.moment(reading_s).date()
     }
 
     /// The reading at which that day begins.

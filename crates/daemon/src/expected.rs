@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail};
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Amount, Charter, MemberId};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::names::{likenesses, spelling};
@@ -15,7 +16,7 @@ use crate::{Folder, money, write_durably};
 
 const FILE: &str = "expected.json";
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Expected {
     pub name: String,
     pub home: String,

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use harrow_charter::Charter;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use self::balances::Summary;
@@ -33,7 +34,7 @@ const COLUMNS: [&str; 13] = [
 /// Without it, a spreadsheet takes UTF-8 for an older encoding.
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Statement {
     /// Newest first.
     pub lines: Vec<Line>,
@@ -48,7 +49,7 @@ pub struct Statement {
     pub summary: Option<Summary>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Line {
     pub at_s: f64,
     /// Of a taking that reached this handset at `at_s`, and was made before it started.
@@ -83,7 +84,7 @@ pub struct Line {
 }
 
 /// A till's total is its takings, less the refunds that it has given.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     Taking,

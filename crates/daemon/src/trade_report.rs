@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use harrow_charter::stewardship::Membership;
 use harrow_charter::{Charter, MemberId};
 use harrow_steward::desk::{Books, Transaction};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::dates::{Almanac, Dates, Month};
@@ -26,7 +27,7 @@ const COLUMNS: [&str; 10] = [
     "idle",
 ];
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Report {
     pub first_day: String,
     /// No later than the day of the audit.
@@ -46,13 +47,13 @@ pub struct Report {
     pub accounts: Vec<Standing>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Bar {
     pub date: String,
     pub turnover: i128,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct Standing {
     pub member: String,
     pub opening: i128,

@@ -13,6 +13,7 @@ mod workbook;
 use anyhow::{Result, bail, ensure};
 use csv::{QuoteStyle, WriterBuilder};
 use itertools::Itertools;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use self::file::Table;
@@ -26,7 +27,7 @@ const ROWS_MAX: usize = 20_000;
 const FAULTS_SHOWN_MAX: usize = 10;
 
 /// What importing a sheet does, or would do.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Import {
     pub added: usize,
     pub updated: usize,

@@ -5,8 +5,8 @@ use harrow_charter::keys::Words;
 use harrow_daemon::{Clock, FileError, entropy, words};
 use harrow_founding::komunitin::Export;
 use harrow_founding::{Founded, Proposal, found, pages};
+use harrow_sheet::Import;
 
-use super::wording;
 use crate::member::handset::lines;
 use crate::output;
 
@@ -44,10 +44,14 @@ pub fn run(args: Args) -> Result<()> {
             Export { members: read("members.csv")?, accounts: read("accounts.csv")?, village: args.village };
         ensure!(Proposal::is_in(&args.folder), "{} holds no plan: draw its map first", args.folder.display());
         let import = Proposal::import(&args.folder, args.accept, |it| it.import_komunitin(&export, true))?;
-        output::report(
-            &(lines(&Vec::from_iter(wording::import(&import, args.accept).lines()), |it| it.to_string())
-                + "\n"),
-        );
+        let (verb, Import { added, updated, unchanged, .. }) =
+            (if args.accept { "listed" } else { "with --accept it would list" }, &import);
+        let outcome = import
+            .faults
+            .is_empty()
+            .then(|| format!("{verb} {added} members, with {updated} changed and {unchanged} unchanged"));
+        let words = Vec::from_iter(outcome.iter().chain(&import.notes).chain(&import.faults));
+        output::report(&(lines(&words, |it| it.to_string()) + "\n"));
         return import.check().map_err(|_| anyhow!("nothing can be imported until those lines are mended"));
     } else if args.now {
         return at_once(&args.folder, args.midnight.map_or_else(Clock::local_midnight_s, Ok)?);

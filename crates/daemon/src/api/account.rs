@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
+use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use harrow_base::Duration;
 use harrow_charter::stewardship::Membership;
 use harrow_member::account::Funds;
 pub(super) use harrow_member::account::{is_spent, payments_of, sum};
 use harrow_node::{Handset, Notice, Outcome, Payment, Request};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::till::Listing;
@@ -26,7 +28,7 @@ const RECENT_NOTICES: u64 = 200;
 /// Yesterday's payment from home says nothing of today's market.
 const RECENT: Duration = Duration::from_secs(3600);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Account {
     pub member: String,
     pub balance: i128,
@@ -63,11 +65,14 @@ pub struct Account {
     pub last_notice: u64,
 }
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/account", get(async |caller, listing| account(caller, listing, Wish::Look).await))
-        .route("/v1/account/check", post(async |caller, listing| account(caller, listing, Wish::Check).await))
-        .route(
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/account", get(async |caller, listing| account(caller, listing, Wish::Look).await))
+        .api_route(
+            "/v1/account/check",
+            post(async |caller, listing| account(caller, listing, Wish::Check).await),
+        )
+        .api_route(
             "/v1/account/take-back",
             post(async |caller, listing| account(caller, listing, Wish::TakeBack).await),
         )

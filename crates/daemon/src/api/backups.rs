@@ -4,10 +4,12 @@ pub mod shelves;
 
 use std::sync::Arc;
 
-use axum::routing::{get, post};
-use axum::{Json, Router};
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
+use axum::Json;
 use harrow_base::disk::Disk;
 use harrow_node::Handset;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::upload::Upload;
@@ -18,7 +20,7 @@ use crate::driver::Turn;
 use crate::restore::restore;
 use crate::{Folder, Store, StoreError, backup, hold};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Loss {
     /// What a damaged disk has lost, or a backup could not bring back.
     pub loss: Option<String>,
@@ -27,10 +29,10 @@ pub struct Loss {
     pub shelves: Vec<u64>,
 }
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/backup", get(back_up).post(take_backup))
-        .route("/v1/loss/dismiss", post(dismiss))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/backup", get(back_up).post(take_backup))
+        .api_route("/v1/loss/dismiss", post(dismiss))
         .merge(shelves::routes())
 }
 

@@ -4,15 +4,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::get;
+use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
-use axum::routing::get;
-use axum::{Json, Router};
 use harrow_base::disk::{Table, Writes};
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_member::requests::Asked;
 use harrow_node::{Handset, InboxEntry, Payment, Text};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::account::payments_of;
@@ -24,14 +26,14 @@ use crate::driver::Turn;
 /// The sales that are bills, by their sellers and ids.
 const BILLS: Table<(MemberId, RequestId), ()> = Table::new(0x5d);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Bills {
     /// Those that the member has sent, and that are neither paid nor withdrawn. Each list is oldest first.
     pub sent: Vec<forms::Sale>,
     pub to_pay: Vec<Bill>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Bill {
     pub payee: String,
     /// What the payment gives as its `sale`.
@@ -43,8 +45,8 @@ pub struct Bill {
     pub at_s: f64,
 }
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new().route("/v1/bills", get(list).post(send))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new().api_route("/v1/bills", get(list).post(send))
 }
 
 pub(super) fn load(turn: &Turn<Handset>) -> Result<BTreeSet<RequestId>, Problem> {

@@ -2,10 +2,11 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use schemars::JsonSchema;
 use serde::Serialize;
 
 /// The client keeps the first `keep` items of its copy, and puts `items` after them.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, JsonSchema)]
 pub struct Changes<T> {
     pub keep: usize,
     pub items: Vec<T>,

@@ -7,6 +7,7 @@ use harrow_base::Time;
 use harrow_charter::{Charter, MemberId};
 pub use harrow_member::account::State;
 use harrow_node::{InboxEntry, Obstacle, OutboxEntry, PaidFor, Waiting};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 pub use till::{
     Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleForms, SaleState, ServerTotal, Till, TillDay,
@@ -19,12 +20,12 @@ fn name(charter: &Charter, member: MemberId) -> String {
     charter.member(member).name.to_owned()
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Refusal {
     pub error: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
     pub now_s: f64,
     pub settled: bool,
@@ -37,7 +38,7 @@ pub struct Status {
     pub start: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewText {
     pub id: u64,
@@ -49,7 +50,7 @@ pub struct NewText {
     pub start: Option<u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewPayment {
     pub id: u64,
@@ -65,7 +66,7 @@ pub struct NewPayment {
     pub start: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Balance {
     pub member: String,
     /// `None` while the handset does not know it.
@@ -83,7 +84,7 @@ impl Balance {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Text {
     pub sender: String,
     pub recipient: String,
@@ -96,7 +97,7 @@ impl Text {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Incoming {
     pub number: u64,
     #[serde(flatten)]
@@ -122,7 +123,7 @@ impl Incoming {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Outgoing {
     pub id: u64,
     #[serde(flatten)]
@@ -160,7 +161,7 @@ impl Outgoing {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Payment {
     pub id: u64,
     pub payer: String,
@@ -176,6 +177,7 @@ pub struct Payment {
     pub keyed_s: f64,
     pub state: State,
     /// Why it is pending.
+    #[schemars(with = "Option<String>")]
     pub waiting: Option<Waiting>,
     /// It has lapsed, and its payee says that it was not paid.
     #[serde(default)]
@@ -194,7 +196,7 @@ pub struct Payment {
     pub left_then: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum RefusedFor {
     Funds,
@@ -202,7 +204,7 @@ pub enum RefusedFor {
     Leaving,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Release {
     Sure,
@@ -248,7 +250,7 @@ impl Payment {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Taking {
     pub payer: String,
     pub seq: u32,
@@ -274,7 +276,7 @@ impl Taking {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(tag = "saw", rename_all = "lowercase")]
 pub enum Notice {
     Stored {
@@ -297,7 +299,7 @@ pub enum Notice {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Entry {
     pub number: u64,
     pub at_s: f64,
@@ -322,7 +324,7 @@ impl Entry {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Feed {
     /// The number of the newest notice. It goes back if the disk was put back.
     pub last: u64,

@@ -4,17 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::middleware::from_extractor_with_state;
-use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::{Amount, MemberId};
 use harrow_ledger::wallet::Novelty;
 use harrow_node::{Handset, Node, Notice, PaidFor, Payment, Purchase, Request, SaleNumber, Terms, Trouble};
+use schemars::JsonSchema;
 use serde::Deserialize;
 
 use super::phones::{self, Pairing};
@@ -32,22 +34,22 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
     let household = Arc::new(household);
     // Whoever finds a paired phone needs a PIN to pair another, or to shut the owner's out.
     let unlocked = from_extractor_with_state::<Caller, _>(household.clone());
-    Router::new()
-        .route("/v1/status", get(status))
-        .route("/v1/directory", get(directory))
-        .route("/v1/balances", get(balances))
-        .route("/v1/payments", get(payments).post(pay))
-        .route("/v1/payments/{id}", get(one_payment))
-        .route(
+    let routes = ApiRouter::new()
+        .api_route("/v1/status", get(status))
+        .api_route("/v1/directory", get(directory))
+        .api_route("/v1/balances", get(balances))
+        .api_route("/v1/payments", get(payments).post(pay))
+        .api_route("/v1/payments/{id}", get(one_payment))
+        .api_route(
             "/v1/payments/{id}/release",
             post(async |caller, id| decide(caller, id, Request::Release).await),
         )
-        .route(
+        .api_route(
             "/v1/payments/{id}/confirm",
             post(async |caller, id| decide(caller, id, Request::Confirm).await),
         )
-        .route("/v1/takings", get(takings))
-        .route("/v1/feed", get(feed))
+        .api_route("/v1/takings", get(takings))
+        .api_route("/v1/feed", get(feed))
         .merge(account::routes())
         .merge(super::recent::routes())
         .merge(super::backups::routes())
@@ -63,8 +65,8 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
         .merge(till::routes())
         .merge(super::upgrade::routes())
         .merge(super::witnesses::routes())
-        .with_state(household)
-        .merge(harrow_pages::routes("member"))
+        .with_state(household);
+    super::openapi::described(routes, "A Harrow handset").merge(harrow_pages::routes("member"))
 }
 
 async fn status(State(home): State<Arc<Household>>) -> Reply<forms::Status> {
@@ -87,7 +89,7 @@ async fn balances(caller: Caller) -> Reply<Vec<forms::Balance>> {
     Ok(Json(caller.handle.ask(ask).await?))
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default)]
 struct Payee {
     payee: Option<String>,
@@ -217,7 +219,7 @@ pub(super) fn taken(id: RequestId) -> Problem {
     Problem::invalid(format!("id: {} was used for something else: use a new one", id.0))
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 struct Cursor {
     after: u64,

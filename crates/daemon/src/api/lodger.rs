@@ -3,15 +3,17 @@
 
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::post;
+use axum::Json;
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, JsonRejection};
 use axum::extract::{DefaultBodyLimit, State};
-use axum::routing::post;
-use axum::{Json, Router};
 use harrow_charter::Charter;
 use harrow_charter::keys::Words;
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::Slip;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::blank::{CHARTER_BYTES_MAX, Claim};
@@ -23,29 +25,32 @@ use super::{Household, Problem, Reply};
 use crate::folder::fork;
 use crate::{entropy, hold, words};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Lodged {
     pub member: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Host {
     /// Any member of this handset.
     household: Option<String>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 struct Applicant {
     words: String,
     code: Option<Code>,
 }
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/household/application", post(apply))
-        .route("/v1/household/words", post(enter))
-        .route("/v1/household/charter", post(take_charter).layer(DefaultBodyLimit::max(CHARTER_BYTES_MAX)))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/household/application", post(apply))
+        .api_route("/v1/household/words", post(enter))
+        .api_route(
+            "/v1/household/charter",
+            post(take_charter).layer(DefaultBodyLimit::max(CHARTER_BYTES_MAX)),
+        )
 }
 
 /// The words are not kept.

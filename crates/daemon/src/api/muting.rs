@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::get;
+use axum::Json;
 use axum::extract::rejection::JsonRejection;
-use axum::routing::get;
-use axum::{Json, Router};
 use harrow_charter::MemberId;
+use schemars::JsonSchema;
 use serde::Deserialize;
 
 use super::{Caller, Household, Reply};
@@ -14,16 +16,16 @@ use crate::{Folder, write_durably};
 
 pub(crate) const FILE: &str = "muted.json";
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Muting {
     sender: String,
     muted: bool,
 }
 
-pub fn routes() -> Router<Arc<Household>> {
+pub fn routes() -> ApiRouter<Arc<Household>> {
     let change = async |caller, form: Result<Json<Muting>, JsonRejection>| list(caller, Some(form?.0)).await;
-    Router::new().route("/v1/muted", get(async |caller| list(caller, None).await).post(change))
+    ApiRouter::new().api_route("/v1/muted", get(async |caller| list(caller, None).await).post(change))
 }
 
 pub(crate) fn load(folder: &Folder) -> anyhow::Result<BTreeMap<MemberId, BTreeSet<MemberId>>> {

@@ -5,12 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::post;
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use axum::Json;
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Query};
-use axum::routing::post;
-use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::stewardship::Membership;
 use harrow_charter::{Amount, MemberId};
@@ -20,6 +21,7 @@ use harrow_member::account::Funds;
 use harrow_node::{Handset, NOTE_BYTES_MAX, Novelty, PaidFor, Purchase, Terms};
 use harrow_sheet::members::NAMES;
 use harrow_sheet::{Column, Import, Row, Sheet};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::account::payments_of;
@@ -37,7 +39,7 @@ const NOTE: Column = &["note", "notes", "description", "reference", "memo"];
 /// Another handset's payment of this age may have been this sheet's.
 const LATELY_S: u64 = 40 * 86_400;
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 struct Choice {
     payer: Option<String>,
@@ -45,7 +47,7 @@ struct Choice {
     accept: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PaySheet {
     pub lines: Vec<Line>,
     /// How many lines are new, and what they come to.
@@ -58,7 +60,7 @@ pub struct PaySheet {
     pub faults: Vec<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Line {
     /// In the file.
     pub line: usize,
@@ -77,8 +79,9 @@ struct Entry {
     purchase: Purchase,
 }
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new().route("/v1/pay-sheet", post(pay).layer(DefaultBodyLimit::max(harrow_sheet::BYTES_MAX)))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/pay-sheet", post(pay).layer(DefaultBodyLimit::max(harrow_sheet::BYTES_MAX)))
 }
 
 async fn pay(

@@ -3,12 +3,14 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
 use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use axum::routing::{get, post};
-use axum::{Extension, Json, Router};
+use axum::{Extension, Json};
 use harrow_charter::MemberId;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::forms::Code;
@@ -40,7 +42,7 @@ pub(super) type Asker = phones::Phone;
 #[derive(Clone, Copy)]
 pub(super) struct Actor(pub MemberId);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Phone {
     pub number: u32,
     pub name: String,
@@ -49,7 +51,7 @@ pub struct Phone {
     pub sell_only: bool,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct NewInvitation {
     pub printed: bool,
@@ -57,7 +59,7 @@ pub struct NewInvitation {
 }
 
 /// A phone scans `join` to get on the handset's Wi-Fi, and then `pair`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Invitation {
     pub network: Network,
     pub join: Code,
@@ -69,11 +71,11 @@ pub struct Invitation {
 
 type Shared = State<Arc<Pairing>>;
 
-pub fn routes<S>(pairing: Arc<Pairing>) -> Router<S> {
-    Router::new()
-        .route("/v1/phones", get(list))
-        .route("/v1/phones/invitation", post(invite))
-        .route("/v1/phones/{number}/unpair", post(unpair))
+pub fn routes<S>(pairing: Arc<Pairing>) -> ApiRouter<S> {
+    ApiRouter::new()
+        .api_route("/v1/phones", get(list))
+        .api_route("/v1/phones/invitation", post(invite))
+        .api_route("/v1/phones/{number}/unpair", post(unpair))
         .with_state(pairing)
 }
 

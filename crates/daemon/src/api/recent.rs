@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::get;
+use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
-use axum::routing::get;
-use axum::{Json, Router};
 use harrow_base::Time;
 use harrow_charter::MemberId;
 use harrow_node::{Handset, Heading};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::account::payments_of;
@@ -21,7 +23,7 @@ use crate::driver::Turn;
 const NAMES_MAX: usize = 8;
 
 /// Each list has the latest first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Recent {
     pub paid: Vec<String>,
     /// Written to, or heard from.
@@ -29,8 +31,8 @@ pub struct Recent {
     pub customers: Vec<String>,
 }
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new().route("/v1/recent", get(recent))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new().api_route("/v1/recent", get(recent))
 }
 
 async fn recent(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<Recent> {

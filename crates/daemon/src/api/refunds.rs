@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
+use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::http::StatusCode;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::Amount;
 use harrow_ledger::wallet::Novelty;
 use harrow_node::pairing::Paid;
 use harrow_node::{Handset, PaidFor, Payment, Purchase, Refunds, Taking};
+use schemars::JsonSchema;
 use serde::Deserialize;
 
 use super::account::is_spent;
@@ -22,8 +24,8 @@ use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::{Client, money};
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new().route("/v1/refunds", post(refund)).route("/v1/receipt", get(receipt))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new().api_route("/v1/refunds", post(refund)).api_route("/v1/receipt", get(receipt))
 }
 
 /// What a request for a refund comes to.
@@ -143,7 +145,7 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
     Ok(Json(forms::Refund { payment, repeated }))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Which {
     payer: String,

@@ -2,10 +2,11 @@
 
 mod health;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::get;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use axum::routing::get;
 use axum::{Json, Router};
 use harrow_node::Relay;
 
@@ -16,13 +17,14 @@ use crate::settings::RelaySettings;
 
 pub fn routes(handle: Handle<Relay>, settings: &RelaySettings) -> Router {
     let rest = Problem::for_the_rest("this is a relay, which has no members: ask a handset");
-    Router::new()
-        .route("/v1/status", get(status))
-        .route("/v1/health", get(health))
-        .route("/metrics", get(metrics))
+    let routes = ApiRouter::new()
+        .api_route("/v1/status", get(status))
+        .api_route("/v1/health", get(health))
+        .route("/metrics", axum::routing::get(metrics))
         .merge(faults(settings))
         .merge(rest)
-        .with_state(handle)
+        .with_state(handle);
+    super::openapi::described(routes, "A Harrow relay")
 }
 
 async fn status(State(handle): State<Handle<Relay>>) -> Reply<forms::Status> {
@@ -41,15 +43,15 @@ async fn metrics(handle: State<Handle<Relay>>) -> Result<impl IntoResponse, Prob
 }
 
 #[cfg(feature = "lying")]
-fn faults(settings: &RelaySettings) -> Router<Handle<Relay>> {
+fn faults(settings: &RelaySettings) -> ApiRouter<Handle<Relay>> {
     async fn lie(State(handle): State<Handle<Relay>>) -> Reply<()> {
         Ok(axum::Json(handle.ask(|turn| turn.node.start_lying()).await?))
     }
-    let routes = Router::new();
+    let routes = ApiRouter::new();
     if settings.fault_tests { routes.route("/v1/faults/lie", axum::routing::post(lie)) } else { routes }
 }
 
 #[cfg(not(feature = "lying"))]
-fn faults(_: &RelaySettings) -> Router<Handle<Relay>> {
-    Router::new()
+fn faults(_: &RelaySettings) -> ApiRouter<Handle<Relay>> {
+    ApiRouter::new()
 }

@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
+use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::Amount;
 use harrow_member::requests::Asked;
 use harrow_node::pairing::Sale;
 use harrow_node::{Handset, NOTE_BYTES_MAX, Novelty, SALES_KEPT, SaleTerms, Text};
+use schemars::JsonSchema;
 use serde::Deserialize;
 
 use super::forms::{self, NewSale, SaleForms};
@@ -25,12 +27,12 @@ use crate::money;
 /// The text that withdraws a request has the sale's id with these bits flipped, so that it is sent only once.
 const WITHDRAWAL_BITS: u64 = 0x000a_5a5a_5a5a_5a5a;
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/sales", post(sell))
-        .route("/v1/sales/{id}", get(async |caller, id| look_up(caller, id, false).await))
-        .route("/v1/sales/{id}/cancel", post(async |caller, id| look_up(caller, id, true).await))
-        .route("/v1/code", get(code))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/sales", post(sell))
+        .api_route("/v1/sales/{id}", get(async |caller, id| look_up(caller, id, false).await))
+        .api_route("/v1/sales/{id}/cancel", post(async |caller, id| look_up(caller, id, true).await))
+        .api_route("/v1/code", get(code))
 }
 
 async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Reply<forms::Sale> {
@@ -136,7 +138,7 @@ async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: 
     caller.handle.ask(ask).await?.map(Json)
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Price {
     member: Option<String>,

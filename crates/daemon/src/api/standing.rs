@@ -4,16 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
+use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use harrow_base::disk::Writes;
 use harrow_charter::{Amount, MemberId, Tenancy, Tenure};
 use harrow_ledger::wallet::standing::{STANDING_ORDERS, StandingOrder, StandingTerms, Today};
 use harrow_node::{Handset, NOTE_BYTES_MAX};
-use jiff::civil::Date;
+use jiff::civil::{Date, DateTime};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::account::payments_of;
@@ -35,7 +37,7 @@ const QUIET_LENGTH_S: u64 = 4 * 3600;
 const DAYS_DRAWN: i8 = 28;
 const MONTHS_LISTED: u32 = 12;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewOrder {
     pub payer: Option<String>,
@@ -48,7 +50,7 @@ pub struct NewOrder {
     pub last_month: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Order {
     pub id: u64,
     pub payee: String,
@@ -64,17 +66,17 @@ pub struct Order {
     pub instalments: Vec<Instalment>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Instalment {
     pub month: String,
     pub payment: forms::Payment,
 }
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/standing-orders", get(list).post(set))
-        .route("/v1/standing-orders/{id}/keep", post(async |caller, id| decide(caller, id, true).await))
-        .route("/v1/standing-orders/{id}/stop", post(async |caller, id| decide(caller, id, false).await))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/standing-orders", get(list).post(set))
+        .api_route("/v1/standing-orders/{id}/keep", post(async |caller, id| decide(caller, id, true).await))
+        .api_route("/v1/standing-orders/{id}/stop", post(async |caller, id| decide(caller, id, false).await))
 }
 
 pub(crate) fn watch(handset: Handle<Handset>, clock: Clock) -> std::io::Result<()> {
@@ -84,7 +86,10 @@ pub(crate) fn watch(handset: Handle<Handset>, clock: Clock) -> std::io::Result<(
             let look = move |mut turn: Turn<Handset>| {
                 // If the disk has failed, it is done next time.
                 let orders = load(&turn).unwrap_or_default();
-                orders.iter().for_each(|it| run(&mut turn, it, clock));
+                // No instalment gets in a shopper's way, unless its member is there and has just asked for it.
+                if !turn.node.is_air_busy(turn.now) {
+                    orders.iter().for_each(|it| run(&mut turn, it, clock));
+                }
                 orders.len()
             };
             // A rehearsal's thousand handsets have no orders, and need not look as often as it hurries.
@@ -103,10 +108,11 @@ fn almanac(turn: &Turn<Handset>, clock: Clock) -> Almanac {
 fn run(turn: &mut Turn<Handset>, order: &StandingOrder, clock: Clock) {
     let Some(date_s) = turn.node.known_date(turn.now).map(|it| it.as_secs_f64()) else { return };
     let almanac = almanac(turn, clock);
-    let month = Month::of(almanac.day(date_s));
-    let hour = Duration::from_secs(QUIET_FROM_S + order.terms.id() % QUIET_LENGTH_S);
-    let due_s = almanac.start_s(due_day(&order.terms, month, &almanac)) + hour.as_secs_f64();
-    turn.node.run_standing_order(turn.now, order, Today { month: month.0, is_due: due_s <= date_s });
+    let now = almanac.moment(date_s);
+    let (month, hour_s) = (Month::of(now.date()), QUIET_FROM_S + order.terms.id() % QUIET_LENGTH_S);
+    let due =
+        DateTime::from(due_day(&order.terms, month, &almanac)).saturating_add(Duration::from_secs(hour_s));
+    turn.node.run_standing_order(turn.now, order, Today { month: month.0, is_due: due <= now });
 }
 
 fn due_day(terms: &StandingTerms, month: Month, almanac: &Almanac) -> Date {

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::get;
+use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
-use axum::routing::get;
-use axum::{Json, Router};
 use harrow_base::Time;
 use harrow_charter::MemberId;
 use harrow_ledger::papers::Order;
@@ -29,10 +30,10 @@ use crate::statement::{Kind, Line, Statement, local_time, newest_first};
 const TAKINGS_ALWAYS_KEPT: usize = 200;
 const TAKINGS_KEPT_S: f64 = 40.0 * 86_400.0;
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/statement", get(async |caller, listing| statement(&caller, listing).await.map(Json)))
-        .route("/v1/statement.csv", get(csv))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/statement", get(async |caller, listing| statement(&caller, listing).await.map(Json)))
+        .api_route("/v1/statement.csv", get(csv))
 }
 
 /// Since when the handset has a line for every payment, given that it lacks some.

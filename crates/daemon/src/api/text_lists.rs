@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::get;
+use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
-use axum::routing::get;
-use axum::{Json, Router};
 use harrow_charter::stewardship::Change;
 use harrow_node::{Handset, Heading, Post, TextFolder};
+use schemars::JsonSchema;
 use serde::Deserialize;
 
 use super::changes::Changes;
@@ -17,15 +19,15 @@ use super::texts::as_shown;
 use super::{Caller, Household, Reply};
 use crate::driver::Turn;
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/inbox", get(async |caller, listing| items(inbox(caller, listing).await)))
-        .route("/v1/inbox/changes", get(inbox))
-        .route("/v1/texts", get(async |caller, listing| items(outbox(caller, listing).await)))
-        .route("/v1/texts/changes", get(outbox))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/inbox", get(async |caller, listing| items(inbox(caller, listing).await)))
+        .api_route("/v1/inbox/changes", get(inbox))
+        .api_route("/v1/texts", get(async |caller, listing| items(outbox(caller, listing).await)))
+        .api_route("/v1/texts/changes", get(outbox))
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 struct Listing {
     archived: bool,

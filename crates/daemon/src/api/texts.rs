@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::post;
+use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{DefaultBodyLimit, Path};
 use axum::http::StatusCode;
-use axum::routing::post;
-use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::Novelty;
 use harrow_node::{Handset, Heading, OutboxEntry, Request, RequestError, Text, TextError, TextFolder};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::handset::taken;
@@ -25,19 +27,21 @@ const MOVE_BYTES_MAX: usize = 21 << 20;
 const CANNOT_TELL: &str = "the handset has restarted since this text was first tried, and cannot tell whether it was \
     sent: if you send it as a new one, they may get it twice";
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/texts", post(write))
-        .route("/v1/texts/{id}/confirm", post(confirm))
-        .route("/v1/texts/move", post(move_texts).layer(DefaultBodyLimit::max(MOVE_BYTES_MAX)))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/texts", post(write))
+        .api_route("/v1/texts/{id}/confirm", post(confirm))
+        .api_route("/v1/texts/move", post(move_texts).layer(DefaultBodyLimit::max(MOVE_BYTES_MAX)))
         .merge(super::text_lists::routes())
         .merge(super::muting::routes())
 }
 
 /// Texts are named one by one, so that none is deleted that arrived after the member last looked.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Move {
+    /// `archived`, `current` or `deleted`.
+    #[schemars(with = "String")]
     pub to: TextFolder,
     /// Numbers from the inbox.
     #[serde(default)]
@@ -47,7 +51,7 @@ pub struct Move {
     pub sent: BTreeSet<u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Moved {
     pub moved: usize,
     /// Those that stay where they were, since they have yet to be delivered.

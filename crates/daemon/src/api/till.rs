@@ -7,17 +7,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
+use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::http::StatusCode;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use harrow_base::disk::Writes;
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::wallet::Held;
 use harrow_node::pairing::{Booking, DayLine, SALES, Sale, Sums, TABLE, Till};
 use harrow_node::{Handset, SaleNumber};
 use jiff::tz::TimeZone;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use self::period::refund_times;
@@ -31,7 +33,7 @@ use crate::driver::Turn;
 use crate::names::search;
 
 /// Whose lines to list, and which of them.
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct Listing {
     pub member: Option<String>,
@@ -105,11 +107,11 @@ impl Listing {
     }
 }
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/till", get(async |caller, listing| till(caller, listing, false).await))
-        .route("/v1/till/end-day", post(async |caller, listing| till(caller, listing, true).await))
-        .route("/v1/zone", post(set_zone))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/till", get(async |caller, listing| till(caller, listing, false).await))
+        .api_route("/v1/till/end-day", post(async |caller, listing| till(caller, listing, true).await))
+        .api_route("/v1/zone", post(set_zone))
         .merge(super::sales::routes())
         .merge(super::refunds::routes())
 }
@@ -257,7 +259,7 @@ pub(super) fn zone_named(caller: &Caller, name: Option<&str>) -> Result<TimeZone
     zone.map_err(|_| Problem::invalid("zone: there is no such time zone: give a name like Europe/London"))
 }
 
-#[derive(Deserialize, Serialize)]
+#[derive(Deserialize, Serialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Zone {
     zone: String,

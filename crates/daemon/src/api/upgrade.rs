@@ -5,13 +5,15 @@ use std::fs;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::get;
+use axum::Json;
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Query};
 use axum::http::StatusCode;
-use axum::routing::get;
-use axum::{Json, Router};
 use harrow_node::Handset;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{Caller, Household, Problem, Reply};
@@ -29,13 +31,13 @@ const TRIES: u8 = 2;
 const TRY_GAP: Duration = Duration::from_secs(10);
 const LOOK_GAP: Duration = Duration::from_millis(250);
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Giver {
     steward: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Upgrade {
     /// Of the program that is running.
     pub version: String,
@@ -45,9 +47,9 @@ pub struct Upgrade {
     pub outcome: Option<String>,
 }
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/upgrade", get(standing).post(take).layer(DefaultBodyLimit::max(RELEASE_BYTES_MAX)))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/upgrade", get(standing).post(take).layer(DefaultBodyLimit::max(RELEASE_BYTES_MAX)))
 }
 
 async fn standing(caller: Caller) -> Reply<Upgrade> {

@@ -2,18 +2,20 @@
 
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
+use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use harrow_node::Handset;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::till::Listing;
 use super::{Caller, Household, Reply};
 use crate::driver::Turn;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Witnesses {
     /// When they were last called, since the handset started.
     pub called_s: Option<f64>,
@@ -28,10 +30,10 @@ pub struct Witnesses {
     pub silent: Vec<String>,
 }
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/witnesses", get(async |caller, listing| witnesses(caller, listing, false).await))
-        .route("/v1/witnesses/call", post(async |caller, listing| witnesses(caller, listing, true).await))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/witnesses", get(async |caller, listing| witnesses(caller, listing, false).await))
+        .api_route("/v1/witnesses/call", post(async |caller, listing| witnesses(caller, listing, true).await))
 }
 
 async fn witnesses(

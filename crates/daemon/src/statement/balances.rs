@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use harrow_charter::MemberId;
 use harrow_node::pairing::Source;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// Names a line.
@@ -25,7 +26,7 @@ pub struct Movement {
 }
 
 /// Of a month, or of some days.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Summary {
     /// Null if the handset may lack a line since then. `paid_in` and `paid_out` may then be short.
     pub opening: Option<i128>,

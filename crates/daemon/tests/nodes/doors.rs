@@ -30,7 +30,7 @@ type Table = &'static [(Needs, &'static str, &'static str)];
 
 /// Paths that do not begin with a slash are under `/v1/`.
 const HANDSET: Table = &[
-    (NoPin, "GET", "household status"),
+    (NoPin, "GET", "household status openapi.json"),
     (NoPin, "POST", "unlock pin household/application household/words household/charter"),
     (Till, "GET", "till code directory sales/{id}"),
     (Till, "POST", "sales sales/{id}/cancel directory/refresh"),

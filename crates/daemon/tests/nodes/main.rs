@@ -12,6 +12,7 @@ mod late_arrivals;
 mod marks;
 mod old_backups;
 mod old_requests;
+mod openapi;
 mod openings;
 mod recovery;
 mod relays;

@@ -43,11 +43,13 @@ impl Handset {
         self.chassis.with_turn(now, |turn| self.wallet.pay_shelved(turn, request, shelved))
     }
 
-    /// It waits while a market or a jam is on, so that no instalment is in a shopper's way.
+    /// Whether a market or a jam is on, anywhere in the valley.
+    pub fn is_air_busy(&self, now: Time) -> bool {
+        self.chassis.mesh.is_market_day(now) || self.chassis.mesh.is_jammed(now, Port::Ledger)
+    }
+
     pub fn run_standing_order(&mut self, now: Time, order: &StandingOrder, today: Today) {
-        if !self.chassis.mesh.is_market_day(now) && !self.chassis.mesh.is_jammed(now, Port::Ledger) {
-            self.chassis.with_turn(now, |turn| self.wallet.run_standing_order(turn, order, today));
-        }
+        self.chassis.with_turn(now, |turn| self.wallet.run_standing_order(turn, order, today));
     }
 
     pub fn given_back(&self, member: MemberId) -> Vec<GivenBack> {

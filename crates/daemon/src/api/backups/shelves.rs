@@ -5,16 +5,18 @@
 
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
+use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_base::disk::{Disk, Shelf};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::crossing::Shelved;
 use harrow_node::{Handset, PayError, Payment, Purchase, pairing};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::api::account::{is_spent, payments_of};
@@ -31,7 +33,7 @@ use crate::{Lag, Store, StoreError};
 const LISTED_TABLES: [u8; 3] = [pairing::TABLE, pairing::CURSORS.prefix, pairing::OLD_CURSORS.prefix];
 
 /// What one shelf holds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Contents {
     pub id: u64,
     /// When its last payment, in or out, was made.
@@ -45,7 +47,7 @@ pub struct Contents {
     pub waiting: Vec<Waiting>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Waiting {
     #[serde(flatten)]
     pub payment: forms::Payment,
@@ -53,16 +55,16 @@ pub struct Waiting {
     pub made_again: Option<forms::Payment>,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 struct Whose {
     member: Option<String>,
 }
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/shelves", get(list))
-        .route("/v1/shelves/{shelf}/payments/{id}/again", post(pay_again))
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/shelves", get(list))
+        .api_route("/v1/shelves/{shelf}/payments/{id}/again", post(pay_again))
 }
 
 async fn list(caller: Caller, whose: Result<Query<Whose>, QueryRejection>) -> Reply<Vec<Contents>> {

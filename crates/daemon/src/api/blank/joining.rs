@@ -3,12 +3,14 @@
 use std::io::ErrorKind;
 use std::sync::{Arc, Mutex};
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
+use axum::Json;
 use axum::extract::rejection::JsonRejection;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use harrow_charter::MemberId;
 use harrow_charter::keys::Fingerprint;
 use harrow_charter::stewardship::{AmendmentError, Slip, is_fit_name};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{Blank, Shared};
@@ -31,26 +33,26 @@ struct Applicant {
     slip: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct NewApplicant {
     name: String,
     words: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Welcome {
     amendments: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct FirstPin {
     new_pin: String,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 struct Joining {
     /// Once they are admitted, it is the name that the steward gave.
     name: String,
@@ -58,11 +60,11 @@ struct Joining {
     code: Option<Code>,
 }
 
-pub(super) fn routes() -> Router<Arc<Mutex<Blank>>> {
-    Router::new()
-        .route("/v1/joining", get(async |blank: Shared| hold(&blank).joining()).post(apply))
-        .route("/v1/joining/welcome", post(take_welcome))
-        .route("/v1/joining/pin", post(set_pin))
+pub(super) fn routes() -> ApiRouter<Arc<Mutex<Blank>>> {
+    ApiRouter::new()
+        .api_route("/v1/joining", get(async |blank: Shared| hold(&blank).joining()).post(apply))
+        .api_route("/v1/joining/welcome", post(take_welcome))
+        .api_route("/v1/joining/pin", post(set_pin))
 }
 
 fn applicant(folder: &Folder) -> anyhow::Result<Option<Applicant>> {

@@ -6,11 +6,12 @@ use harrow_base::RequestId;
 use harrow_charter::{Charter, MemberId};
 use harrow_node::pairing::{self, Booking, DayLine, GivenBack, Paid, Sums, Unpaid};
 use harrow_node::{Day, Handset, Refunds};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{Payment, Taking, name};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewSale {
     pub id: u64,
@@ -25,7 +26,7 @@ pub struct NewSale {
     pub start: Option<u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewRefund {
     pub payer: String,
@@ -36,7 +37,7 @@ pub struct NewRefund {
     pub id: Option<u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Refund {
     #[serde(flatten)]
     pub payment: Payment,
@@ -44,7 +45,7 @@ pub struct Refund {
     pub repeated: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum SaleState {
     Waiting,
@@ -55,7 +56,7 @@ pub enum SaleState {
 }
 
 /// One of the payments that were made for a sale.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SalePayment {
     pub customer: String,
     pub seq: u32,
@@ -63,7 +64,7 @@ pub struct SalePayment {
     pub refunded: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Sale {
     /// `None` for a payment that the till did not ask for.
     pub id: Option<u64>,
@@ -107,7 +108,7 @@ pub struct Sale {
 }
 
 /// How much of a taking has been given back.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(default)]
 pub struct Refunding {
     /// Those that were not refused or released, oldest first.
@@ -296,7 +297,7 @@ impl<'a> SaleForms<'a> {
 }
 
 /// What has come for the sales that one phone rang up. `None` has all the rest.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ServerTotal {
     pub server: Option<String>,
     pub count: usize,
@@ -305,7 +306,7 @@ pub struct ServerTotal {
     pub refunded: i128,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct TillDay {
     /// What `day` takes.
     pub id: u64,
@@ -317,7 +318,7 @@ pub struct TillDay {
 }
 
 /// A refund whose money has moved, of the customer's payment at `seq`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct TillRefund {
     pub customer: String,
     pub seq: u32,
@@ -330,7 +331,7 @@ pub struct TillRefund {
 }
 
 /// The trade of some days. Its sales, payments and refunds are newest first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Till {
     /// Oldest first.
     #[serde(default)]
@@ -360,14 +361,14 @@ pub struct Till {
 }
 
 /// A QR code, with `#` for each dark square.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Code {
     pub link: String,
     pub rows: Vec<String>,
 }
 
 /// What `harrow verify` reads.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Receipt {
     pub exchange: String,
     #[serde(flatten)]

@@ -3,11 +3,12 @@
 use std::fmt::Write;
 
 use harrow_node::Relay;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::driver::Turn;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Health {
     pub relay: String,
     pub version: String,
@@ -28,7 +29,7 @@ pub struct Health {
     pub neighbours: Vec<Neighbour>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Neighbour {
     pub relay: String,
     pub snr_db: f32,

@@ -3,16 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::get;
+use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::http::StatusCode;
-use axum::routing::get;
-use axum::{Json, Router};
 use harrow_charter::Charter;
 use harrow_charter::stewardship::Membership;
 use harrow_node::Handset;
 use harrow_steward::Desk;
 use harrow_steward::desk::{AUDITS, Audit, Books, PERIODS, RECORD_TABLES, TaskError};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{Steward, check_is, problem};
@@ -29,7 +31,7 @@ use crate::{StoreError, expected, money};
 const MEMBER_COLUMNS: [&str; 7] =
     ["name", "village", "limit", "balance", "balance as of", "last trade", "state"];
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Kept {
     pub number: u32,
     pub as_of_s: f64,
@@ -40,7 +42,7 @@ pub struct Kept {
     pub in_order: bool,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 pub(super) struct Choice {
     number: Option<u32>,
     zone: Option<String>,
@@ -49,16 +51,16 @@ pub(super) struct Choice {
     last_day: Option<String>,
 }
 
-pub(super) fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/steward/audits", get(list))
-        .route("/v1/steward/journal", get(export))
-        .route("/v1/steward/report", get(async |caller, choice| report(caller, choice).await.map(Json)))
-        .route(
+pub(super) fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/steward/audits", get(list))
+        .api_route("/v1/steward/journal", get(export))
+        .api_route("/v1/steward/report", get(async |caller, choice| report(caller, choice).await.map(Json)))
+        .api_route(
             "/v1/steward/report.csv",
             get(async |caller, choice| report(caller, choice).await.map(|it| it.to_csv())),
         )
-        .route("/v1/steward/members.csv", get(members))
+        .api_route("/v1/steward/members.csv", get(members))
 }
 
 /// They outlast the office, and the key that the handset erases with it.

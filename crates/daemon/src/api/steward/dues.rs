@@ -7,6 +7,7 @@ use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use harrow_charter::stewardship::{Change, Membership};
 use harrow_steward::desk::Transaction;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::books::{Choice, Chosen, choose};
@@ -15,7 +16,7 @@ use crate::api::{Caller, Problem, Reply};
 use crate::dates::Month;
 use crate::money;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Terms {
     payee: String,
@@ -23,7 +24,7 @@ pub(super) struct Terms {
     first_month: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Dues {
     /// The day of the last audit. Its month is the last that is counted.
     pub as_of: String,
@@ -35,7 +36,7 @@ pub struct Dues {
     pub notice: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Debtor {
     pub member: String,
     pub months: u32,
@@ -48,8 +49,8 @@ pub struct Debtor {
 }
 
 pub(super) async fn list(caller: Caller, terms: Result<Query<Terms>, QueryRejection>) -> Reply<Dues> {
-    let Query(terms) = terms?;
     let Chosen { audit, books, almanac, .. } = choose(&caller, Choice::default()).await?;
+    let Query(terms) = terms?;
     let (payee, monthly) = (caller.anyone("payee", &terms.payee)?, i128::from(amount(terms.amount)?));
     let (first, as_of) =
         (Month::read("first_month", &terms.first_month)?, almanac.day(audit.as_of.as_secs_f64()));

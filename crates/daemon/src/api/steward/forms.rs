@@ -8,12 +8,13 @@ use harrow_charter::{Charter, MemberId, RelayId, SiteId};
 use harrow_steward::Desk;
 use harrow_steward::desk::{self, Departure, Holdings, Passage, Verdict, Wait};
 use harrow_steward::vitals::{Sample, own_version};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::readiness::Health;
 use crate::Clock;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Admission {
     pub name: String,
@@ -23,21 +24,21 @@ pub struct Admission {
     pub application: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewLimit {
     pub member: String,
     pub limit: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewName {
     pub member: String,
     pub name: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Reassignment {
     /// The name under which the founding's list has the opening balance.
@@ -47,14 +48,14 @@ pub struct Reassignment {
     pub member: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Freeze {
     pub member: String,
     pub frozen: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewKey {
     pub proof: String,
@@ -64,25 +65,25 @@ pub struct NewKey {
 }
 
 /// Whom a slip names.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Named {
     pub member: String,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Proceeding {
     pub force: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Replacement {
     pub relay: String,
     pub card: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewNotice {
     /// Left out for the whole valley.
@@ -90,7 +91,7 @@ pub struct NewNotice {
     pub body: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Notice {
     pub issued_s: u32,
     /// By the relays' date, once one has given it. It is below zero if the notice was dated ahead. Not in the desk's own list.
@@ -100,6 +101,7 @@ pub struct Notice {
     pub body: String,
     /// Only in the desk's own list.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
     pub state: Option<Passage>,
 }
 
@@ -110,7 +112,7 @@ impl Notice {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Overview {
     pub exchange: String,
     pub currency: String,
@@ -176,7 +178,7 @@ impl Overview {
 }
 
 /// One amendment in the log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Entry {
     pub number: u32,
     /// `admit`, `limit`, `freeze`, `thaw`, `move`, `replace`, `join`, `room`, `add-relay`, `leaving`, `left`,
@@ -272,7 +274,7 @@ fn waiting_for(wait: Wait, charter: &Charter) -> String {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Member {
     pub member: String,
     pub village: String,
@@ -287,14 +289,14 @@ pub struct Member {
     pub opening: Option<Opening>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Opening {
     pub listed: String,
     pub balance: i128,
 }
 
 /// How far the desk's check on a member who is leaving has got.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Leaving {
     pub wards_left: usize,
     /// Once every ward has agreed. At zero the member has left a moment later.
@@ -337,7 +339,7 @@ impl Member {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Relay {
     pub relay: String,
     pub village: String,
@@ -351,7 +353,7 @@ pub struct Relay {
     pub vitals: Option<Vitals>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Vitals {
     /// Null if the relay has no gauge.
     pub battery_percent: Option<u8>,
@@ -374,7 +376,7 @@ impl From<Sample> for Vitals {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Report {
     pub heard_s: f64,
     pub airtime_left_percent: u8,
@@ -411,7 +413,7 @@ impl Relay {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Audit {
     pub as_of_s: f64,
     pub finished: bool,
@@ -426,7 +428,7 @@ pub struct Audit {
     pub witnesses: Vec<Witness>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Witness {
     pub ward: u16,
     pub relay: String,

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use axum::routing::post;
-use axum::{Json, Router};
+use aide::axum::ApiRouter;
+use aide::axum::routing::post;
+use axum::Json;
 use harrow_charter::stewardship::{AmendmentError, Change, Membership, NewRelay};
 use harrow_charter::{Charter, SiteId};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::admitting::Register;
@@ -16,14 +18,14 @@ use crate::names::{Fit, search};
 /// A position further out than this is a slip of the hand, and would not fit the amendment.
 const MAP_KM_MAX: f64 = 100_000.0;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Room {
     pub home: String,
     pub count: u16,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Lodger {
     pub name: String,
@@ -33,7 +35,7 @@ pub struct Lodger {
     pub application: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Roof {
     pub name: String,
@@ -42,7 +44,7 @@ pub struct Roof {
     pub card: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Leave {
     pub member: String,
@@ -50,12 +52,12 @@ pub struct Leave {
     pub leaving: bool,
 }
 
-pub(super) fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/steward/room", post(make_room))
-        .route("/v1/steward/join", post(join))
-        .route("/v1/steward/add-relay", post(add_relay))
-        .route("/v1/steward/leave", post(leave))
+pub(super) fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/steward/room", post(make_room))
+        .api_route("/v1/steward/join", post(join))
+        .api_route("/v1/steward/add-relay", post(add_relay))
+        .api_route("/v1/steward/leave", post(leave))
 }
 
 /// The spots at which members may live.

@@ -16,13 +16,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
+use axum::Json;
 use axum::body::Bytes;
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, FromRequestParts};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use harrow_base::Time;
 use harrow_charter::keys::Card;
 use harrow_charter::signature::Pairings;
@@ -44,33 +45,33 @@ type Form<T> = Result<Json<T>, JsonRejection>;
 const DECISION_WAIT: Duration = Duration::from_secs(20);
 const LOOK_GAP: Duration = Duration::from_millis(250);
 
-pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/notices", get(notices))
-        .route("/v1/charter", get(charter))
-        .route("/v1/directory/refresh", post(refresh))
-        .route("/v1/steward", get(overview))
-        .route("/v1/steward/members", get(members))
-        .route("/v1/steward/admit", post(admitting::admit))
-        .route(
+pub fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/notices", get(notices))
+        .api_route("/v1/charter", get(charter))
+        .api_route("/v1/directory/refresh", post(refresh))
+        .api_route("/v1/steward", get(overview))
+        .api_route("/v1/steward/members", get(members))
+        .api_route("/v1/steward/admit", post(admitting::admit))
+        .api_route(
             "/v1/steward/import",
             post(sheets::import).layer(DefaultBodyLimit::max(harrow_sheet::BYTES_MAX)),
         )
-        .route("/v1/steward/expected", get(welcoming::expected))
-        .route("/v1/steward/welcome", post(welcoming::welcome))
-        .route("/v1/steward/limit", post(limit))
-        .route("/v1/steward/freeze", post(freeze))
-        .route("/v1/steward/mover", post(name_mover))
-        .route("/v1/steward/move", post(move_account))
-        .route("/v1/steward/replace", post(replace))
-        .route("/v1/steward/proceed", post(proceed))
-        .route("/v1/steward/notice", post(announce))
-        .route("/v1/steward/relays", get(relays).post(ask_relays))
-        .route("/v1/steward/readiness", get(readiness))
-        .route("/v1/steward/audit", get(audit).post(begin_audit))
-        .route("/v1/steward/dues", get(dues::list))
-        .route("/v1/steward/rename", post(admitting::rename))
-        .route("/v1/steward/opening", post(admitting::reassign))
+        .api_route("/v1/steward/expected", get(welcoming::expected))
+        .api_route("/v1/steward/welcome", post(welcoming::welcome))
+        .api_route("/v1/steward/limit", post(limit))
+        .api_route("/v1/steward/freeze", post(freeze))
+        .api_route("/v1/steward/mover", post(name_mover))
+        .api_route("/v1/steward/move", post(move_account))
+        .api_route("/v1/steward/replace", post(replace))
+        .api_route("/v1/steward/proceed", post(proceed))
+        .api_route("/v1/steward/notice", post(announce))
+        .api_route("/v1/steward/relays", get(relays).post(ask_relays))
+        .api_route("/v1/steward/readiness", get(readiness))
+        .api_route("/v1/steward/audit", get(audit).post(begin_audit))
+        .api_route("/v1/steward/dues", get(dues::list))
+        .api_route("/v1/steward/rename", post(admitting::rename))
+        .api_route("/v1/steward/opening", post(admitting::reassign))
         .merge(super::names::routes())
         .merge(books::routes())
         .merge(records::routes())
@@ -143,6 +144,8 @@ async fn refresh(caller: Caller) -> Reply<()> {
 
 /// The desk is behind the PIN of its holder. The charter says who that is, and their key may be away.
 struct Steward(Caller);
+
+impl aide::OperationInput for Steward {}
 
 impl FromRequestParts<Arc<Household>> for Steward {
     type Rejection = Problem;

@@ -7,6 +7,7 @@ use harrow_charter::{Charter, QUORUM, RelayId, SEATS, SiteId};
 use harrow_node::Handset;
 use harrow_steward::Desk;
 use harrow_steward::vitals::{Fault, OtherVersion, own_version};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::forms::village_near;
@@ -69,7 +70,7 @@ impl Finding {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Tone {
     Good,
@@ -78,13 +79,13 @@ pub enum Tone {
     Bad,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Health {
     pub tone: Tone,
     pub words: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
     Ready,
@@ -92,7 +93,7 @@ pub enum Verdict {
     Unknown,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Readiness {
     pub verdict: Verdict,
     pub summary: String,
@@ -103,7 +104,7 @@ pub struct Readiness {
     pub notes: Vec<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Visit {
     pub relay: String,
     pub village: String,
@@ -111,7 +112,7 @@ pub struct Visit {
     pub reasons: Vec<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Ward {
     pub villages: BTreeSet<String>,
     /// Those of its seven that are not known to have stopped voting.

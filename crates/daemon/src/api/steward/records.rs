@@ -3,16 +3,18 @@
 
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::get;
+use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::http::StatusCode;
-use axum::routing::get;
-use axum::{Json, Router};
 use harrow_base::disk::Disk;
 use harrow_charter::keys::Secret;
 use harrow_charter::{Charter, MemberId};
 use harrow_node::Handset;
 use harrow_steward::desk::{RECORD_TABLES, add_records, are_records_listed};
+use schemars::JsonSchema;
 use serde::Deserialize;
 
 use super::{Steward, check_is};
@@ -23,14 +25,14 @@ use crate::desk_files::DeskFiles;
 use crate::driver::Turn;
 use crate::{Folder, Store, StoreError};
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Giver {
     from: String,
 }
 
-pub(super) fn routes() -> Router<Arc<Household>> {
-    Router::new().route("/v1/steward/records", get(give).post(take))
+pub(super) fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new().api_route("/v1/steward/records", get(give).post(take))
 }
 
 fn shared_seed(caller: &Caller, own: MemberId, other: MemberId) -> Result<[u8; 32], Problem> {

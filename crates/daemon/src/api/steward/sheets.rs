@@ -14,6 +14,7 @@ use harrow_charter::{Amount, Charter, MemberId};
 use harrow_sheet::members::{APPLICATION, LIMIT, NAMES, VILLAGE};
 use harrow_sheet::{Import, Row, Sheet};
 use harrow_steward::desk::Task;
+use schemars::JsonSchema;
 use serde::Deserialize;
 
 use super::admitting::Register;
@@ -25,7 +26,7 @@ use crate::names::{Names, letters, spelling};
 
 const LIMITS_NAMED_MAX: usize = 10;
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct Choice {
     accept: bool,

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use aide::axum::ApiRouter;
+use aide::axum::routing::{get, post};
+use axum::Json;
 use axum::body::Bytes;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use harrow_base::Start;
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
@@ -12,6 +13,7 @@ use harrow_charter::stewardship::{Candidacy, Change, Membership, Slip, Successor
 use harrow_charter::{Charter, MemberId};
 use harrow_node::Handset;
 use harrow_steward::desk::Task;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{Form, Steward, check_is, forms, problem, slip};
@@ -23,20 +25,20 @@ use crate::driver::Turn;
 use crate::{entropy, hold, words};
 
 /// What a successor hands to the steward, and the steward to the desk.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Offer {
     pub slip: String,
 }
 
 /// The same, with a code that holds it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Offered {
     pub slip: String,
     pub code: Option<Code>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Appointment {
     /// Null to dismiss the deputy. It may not be left out, so that no slip of the hand does that.
@@ -45,7 +47,7 @@ pub struct Appointment {
 }
 
 /// Where this handset stands.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct Standing {
     pub deputy: bool,
     pub taking_over: bool,
@@ -62,13 +64,13 @@ impl Standing {
     }
 }
 
-pub(super) fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/steward/successor", post(name_successor))
-        .route("/v1/steward/hand-over", post(hand_over))
-        .route("/v1/steward/deputy", post(appoint))
-        .route("/v1/succession", get(standing).post(offer))
-        .route("/v1/succession/take-over", post(take_over))
+pub(super) fn routes() -> ApiRouter<Arc<Household>> {
+    ApiRouter::new()
+        .api_route("/v1/steward/successor", post(name_successor))
+        .api_route("/v1/steward/hand-over", post(hand_over))
+        .api_route("/v1/steward/deputy", post(appoint))
+        .api_route("/v1/succession", get(standing).post(offer))
+        .api_route("/v1/succession/take-over", post(take_over))
 }
 
 async fn appoint(steward: Steward, form: Form<Appointment>) -> Reply<forms::Entry> {
@@ -124,7 +126,7 @@ async fn hand_over(steward: Steward, form: Form<Offer>) -> Reply<forms::Entry> {
     steward.amend_and_wait(Change::HandOver(successor)).await
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct KeySource {
     /// The member's recovery words, which can then make the key again. Without them it is made at random.

@@ -4,6 +4,7 @@ use axum::Json;
 use harrow_charter::keys::Application;
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{AmendmentError, Change};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{Form, Steward, await_decision, slip};
@@ -14,7 +15,7 @@ use crate::expected::{Awaited, Expected};
 use crate::welcome;
 
 /// What the newcomer's code holds, but for their name.
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Shown {
     application: String,
@@ -22,7 +23,7 @@ pub(super) struct Shown {
     edition: u32,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 pub(super) struct Welcome {
     name: String,
     /// Their number in the charter. A pocket handset cannot scan a code, and is told this instead.

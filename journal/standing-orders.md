@@ -1,0 +1,40 @@
+# Standing orders, sheets and bills
+
+**Problem.** A member could only key each payment in. Rent needed cron and a stored PIN, thirty wages a script, and a request for payment lapsed in 12 hours.
+A payment that the handset makes by itself is the first that nobody watches, so a restored disk would repeat it unseen.
+
+## Never a month twice
+
+The ledger already finds a repeated request by a mark that comes from its id and its purchase. So the first plan was only an id made from the order and the month. Reading the tracing code showed three holes.
+
+1. The mark covers the sum. A backup with the old rent finds nothing when the lost disk paid the new one, and a payment of another sum holds nothing.
+2. The witnesses keep about 1,000 orders. A new request passes older numbers in silence.
+3. A backup brings back an order that was stopped since.
+
+| option | why not |
+|---|---|
+| A month and an order's number in every order | 15 bits once made the market's p99 twelve times longer, and the history would still be lost |
+| Make each month a sale, whose number the order bears | 50 bits for each instalment, and hole 2 stays |
+| Hold an instalment if the payee was paid since the month began | A stamp is an aggregator's word, and unseen numbers have none |
+| Hold the first instalment after any takeover | After a restore two months can be paid already. It also misses a guest's payment |
+| Compare the sum that has no line with the same sum last month | It falls as the history is read, which can hide a rise |
+| **A watermark: a number, and all that was spent before it** | Chosen. The witnesses' sum makes unseen numbers count, with no new state in the payer and nothing on the air |
+
+The watermark may move only once every month that has begun is keyed in. A first sketch moved it at each instalment. That pays twice when last month is keyed in late and this month was paid elsewhere on an earlier day, and it is now a planted bug.
+A new order starts from the account's first number, since a recovered member sets up again what they had. The price is one needless question, on a handset that has been recovered and had paid that member before.
+
+Hole 3 is no double payment, but the handset cannot know. So an order is paused when the handset's tenure changes. A restore, a copied folder and a new key all change that, so none needed code of its own.
+
+The model has two lives and three months, and 265,503 states. It takes no help from ids or pauses. With two sums and lives told apart, it had not ended after three minutes.
+
+## What else was decided
+
+- **The calendar is the daemon's.** The ledger gets a month's number and whether its hour has come. A pocket handset has no standing orders yet.
+- **A market or a jam holds an instalment back, unless its member has just asked for it.** In the demo one took 54 minutes to go, and we blamed the market twice. The cause was that its hour was counted from the clock's start, when its day was before that. Hours are now compared on the wall clock.
+- **Dues are standing orders with no day.** 4,000 members who paid within two hours waited 5.5 hours in the simulator. Over 28 nights of four hours they are 36 an hour. The first month's night is drawn from those that are left, or all who heard the notice on the 20th would pay at once.
+- **A sheet is known by its name,** and not by its bytes. The same wages are rightly paid again next month, and a sheet with one line mended is not new.
+- **A bill is a row beside its sale.** A field in the sale would have needed every stored sale rewritten.
+
+## A month's balances
+
+A statement's balances could be worked forward from the founding, or back from today. A recovered handset lacks old lines, and a stall archives its takings after 40 days. Forward, every later balance would then be wrong. Backward, only the old ones are, and those are withheld.
