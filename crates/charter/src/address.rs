@@ -36,6 +36,8 @@ pub enum Address {
     /// The handsets in earshot that have entered this ward's room, where they can talk without
     /// crowding out the rest. Sent once, and not acknowledged.
     Room(WardId),
+    /// Like [`Self::Seats`], where only the seats with these bits can lack the parcel.
+    SomeSeats(WardId, u8),
 }
 
 impl Address {

@@ -194,9 +194,9 @@ pub mod exits {
     pub const INTERVAL_MIN: Duration = Duration::from_secs(45);
     /// If none has for this long while the ward trades, it gets a beacon.
     pub const INTERVAL_MAX: Duration = Duration::from_secs(150);
-    /// Two full frames at SF10, and what a handset needs afterwards to announce its certificate. One that has less sends
-    /// its batch to a relay in the square, which acks it.
-    pub const OWN_COPIES_HEADROOM: Duration = Duration::from_secs(6);
+    /// A full frame and a copy at SF10, in case no deputy hears it, and what a handset needs afterwards to announce its
+    /// certificate. One that has less sends its batch to a relay in the square, which acks it.
+    pub const OWN_COPIES_HEADROOM: Duration = Duration::from_secs(5);
     /// After this long a handset chooses for itself again, by the survey.
     pub const LIFE: Duration = Duration::from_secs(600);
 }

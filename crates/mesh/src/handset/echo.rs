@@ -1,4 +1,4 @@
-//! Echoing a frame: one that names this handset's spot, or this handset's own.
+//! Echoing a frame: one that names this handset's spot, or one that leaves the market that it is in.
 //!
 //! All who heard the frame first find the same clear channel. Each then listens there until its slot. The first finds it
 //! still clear and sends, and the rest find it busy and forget the frame. They listen, and do not merely sense, since some
@@ -8,11 +8,11 @@ use alloc::vec::Vec;
 
 use harrow_base::radio::{Answer, Command, Frame, Portion, Purpose, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
-use harrow_charter::{HandsetId, Urgency};
+use harrow_charter::{HandsetId, SiteId, Urgency};
 use rand::Rng;
 
 use crate::Atlas;
-use crate::hop::Core;
+use crate::hop::{Core, patience};
 use crate::wire::{Echo, Opened};
 
 /// The share of the time that a handset gives to others, and what it can save up. Over a day they
@@ -28,8 +28,10 @@ const SENSE_SLOTS: u32 = 4;
 /// Nobody acks a handset's own frame, so its copies wait for a channel: so many times, and up to this long.
 const OWN_RESTS_MAX: u8 = 12;
 const OWN_REST: Duration = Duration::from_millis(800);
-/// What a clerk's own copies must leave it. One with no airtime to call out its certificate keeps thirty people waiting.
-const CALLS_RESERVE: Duration = Duration::from_secs(2);
+/// So many handsets of the valley may copy one frame that leaves a market. About one in seven is there, idle, and hears it.
+const DEPUTY_SLOTS: u32 = 24;
+/// What a clerk's own copies must leave it. One with no airtime to call out its certificate keeps up to 190 people waiting.
+const CALLS_RESERVE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -84,6 +86,16 @@ impl Task {
             rests: 0,
             is_sensing: false,
             is_own: false,
+        }
+    }
+
+    /// The copies that a market makes of its own frame.
+    fn out_of_market(atlas: &Atlas, bytes: Vec<u8>, echo: Echo, market: SiteId) -> Self {
+        let lane = atlas.channels.uplinks().start - atlas.channels.rooms().start;
+        Self {
+            copies_spared: if echo.spot == market { 0 } else { echo.copies.saturating_sub(Echo::OWN_COPIES) },
+            is_own: true,
+            ..Self::new(bytes, Purpose::Orders, echo, atlas.channels.rooms(), lane.into())
         }
     }
 
@@ -152,16 +164,39 @@ impl Echoes {
         Some(())
     }
 
-    /// Follows this handset's own frame with the first of its copies.
-    pub fn repeat(&mut self, atlas: &Atlas, frame: &Frame, echo: Echo, own_copies: u8) {
-        let (channels, lane) =
-            (atlas.channels.rooms(), atlas.channels.uplinks().start - atlas.channels.rooms().start);
-        self.task = (echo.copies > 0).then(|| Task {
-            copies_spared: echo.copies - own_copies,
-            rests: OWN_RESTS_MAX,
-            is_own: true,
-            ..Task::new(frame.bytes.clone(), Purpose::Orders, echo, channels, lane.into())
-        });
+    /// Follows this handset's own frame with its copies, unless a deputy heard it and begins first.
+    pub fn repeat(&mut self, atlas: &Atlas, frame: &Frame, echo: Echo, here: SiteId) {
+        let has_deputies = frame.tuning.sf == SpreadingFactor::Sf7;
+        let stage =
+            if has_deputies { Stage::Scouting(atlas.slot(echo.sf) * DEPUTY_SLOTS) } else { Stage::Seeking };
+        let task = Task::out_of_market(atlas, frame.bytes.clone(), echo, here);
+        self.task = (echo.copies > 0).then_some(Task { stage, rests: OWN_RESTS_MAX, ..task });
+    }
+
+    /// Stands to make the market's own copies of a frame that leaves it, so that its speaker need not. The frame's tag picks
+    /// a few handsets by their numbers, and each of those has a slot to itself.
+    pub fn deputise(
+        &mut self,
+        core: &mut Core,
+        now: Time,
+        id: HandsetId,
+        frame: &Opened,
+        bytes: &[u8],
+    ) -> Option<()> {
+        let (echo, atlas) = (frame.body.echo?, &core.atlas);
+        let shifts = (atlas.charter().handsets.len() as u32).div_ceil(DEPUTY_SLOTS);
+        let receipt = u32::from(frame.receipt.0);
+        let is_able = (id.0 + receipt).is_multiple_of(shifts)
+            && self.task.is_none()
+            && echo.is_sound(atlas, bytes.len())
+            && self.can_afford(core, now, echo.span(bytes.len(), echo.copies), true)
+            // Else a recording would drain the crowd.
+            && core.seen.insert(now, frame.name(), patience::REPLAY_MEMORY);
+        let stage =
+            Stage::Scouting(core.atlas.slot(echo.sf) * ((id.0 / shifts + receipt / shifts) % DEPUTY_SLOTS));
+        let task =
+            || Task { stage, ..Task::out_of_market(&core.atlas, bytes.into(), echo, frame.speaker.site()) };
+        is_able.then(|| self.task = Some(task()))
     }
 
     /// Sends a sounding, if this handset is free and can afford it.
@@ -241,6 +276,7 @@ impl Echoes {
             stage: Stage::Seeking,
             lane,
             busy_lanes: 0,
+            rests: if task.is_own { OWN_RESTS_MAX } else { task.rests },
             ..task
         });
         Some(command)

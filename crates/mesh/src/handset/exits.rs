@@ -53,8 +53,8 @@ impl Handset {
         applies.then_some(())?;
         // Copies that are asked of the market itself are the sender's own.
         let is_own = Some(echo.spot) == self.square();
-        let (sf, echo) =
-            if is_own { (echo.sf, Some(Echo { spot: here, ..echo })) } else { (Sf7, Some(echo)) };
+        let sf = if atlas.channels.echoes().is_some() { Sf7 } else { echo.sf };
+        let echo = Some(if is_own { Echo { spot: here, ..echo } } else { echo });
         // Each taker takes room in the frame. The last are the surest.
         let hops = (0..Takers::MAX).map(|skipped| Hop::Any(takers.iter().skip(skipped).collect()));
         let hop = hops

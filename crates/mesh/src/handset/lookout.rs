@@ -71,7 +71,7 @@ impl Lookout {
 }
 
 impl Handset {
-    fn may_watch(&self, now: Time) -> bool {
+    pub(super) fn may_watch(&self, now: Time) -> bool {
         !self.is_trading
             && self.core.atlas.markets.contains(&self.locator.place().spot)
             && self.core.atlas.channels.echoes().is_some()

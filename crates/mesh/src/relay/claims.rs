@@ -49,7 +49,7 @@ impl Claims {
 
     /// One that needs a frame of its own now.
     pub fn due(&mut self, now: Time) -> Option<Claim> {
-        self.unsaid.retain(|claim| now.since(claim.due) < patience::PATIENT_SLOT);
+        self.unsaid.retain(|claim| now.since(claim.due) < 3 * patience::PATIENT_SLOT / 2);
         self.unsaid.iter().find(|claim| claim.due <= now).copied()
     }
 

@@ -13,11 +13,13 @@ use super::rivals::Rivals;
 use super::trail::{Track, Trail};
 use crate::hop::{Held, patience};
 use crate::route::height_of;
-use crate::wire::{Hop, Opened, Piece, Receipt, Speaker, Takers};
+use crate::wire::{Hop, Opened, Part, Piece, Receipt, Speaker, Takers};
 
 const STANDBYS_MAX: usize = 64;
 /// How long each taker has to answer for a piece that has gone on already.
 const ANSWER_SLOT: Duration = Duration::from_millis(90);
+/// A batch's twins come within this of its arrival, and its aggregator does not send it again so soon.
+const ARRIVED_MEMORY: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Express {
@@ -103,6 +105,7 @@ impl Relay {
         self.express.standbys.retain(|standby| standby.name != name);
         let is_new = !self.core.seen.contains(now, name)
             && !self.core.custody.holds(fresh.gist)
+            && !self.has_reached_ward(now, &fresh.piece)
             && !self.has_passed(now, name, &fresh.piece, takers);
         let place = takers.place_of(self.id).unwrap_or_default() as u32;
         let allowed = self.core.shares.allowance(now, false).for_piece(&fresh);
@@ -165,6 +168,19 @@ impl Relay {
             self.quiet_until = self.quiet_until.min(now);
             self.core.wake_at(now);
         }
+    }
+
+    pub fn drop_arrived(&mut self, now: Time, bytes: &[u8]) {
+        let is_it = |held: &Held| held.piece.is_submission() && held.piece.bytes == bytes;
+        self.express.standbys.retain(|standby| !standby.held.as_ref().is_some_and(is_it));
+        self.let_go(now, None, is_it);
+        self.core.seen.insert(now, Part::check_of(bytes).into(), ARRIVED_MEMORY);
+    }
+
+    fn has_reached_ward(&self, now: Time, piece: &Piece) -> bool {
+        piece.is_submission()
+            && !self.is_end_of(piece.to)
+            && self.core.seen.contains(now, Part::check_of(&piece.bytes).into())
     }
 
     pub(super) fn take_in_turn(&mut self, now: Time) {

@@ -6,6 +6,7 @@
 
 use alloc::vec::Vec;
 
+use harrow_base::Duration;
 use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_charter::{RelayId, SiteId};
 
@@ -15,6 +16,7 @@ use super::hush::{Earshot, Hush};
 use super::reach::Reach;
 use super::slope::Slope;
 use super::{Route, Sender};
+use crate::hop::patience::PATIENT_SLOT;
 use crate::wire::{self, Echo, Hop, Piece, Takers};
 
 /// A relay that hears less often than this is not worth its bits.
@@ -23,6 +25,9 @@ const TAKER_CHANCE_MIN: f32 = 0.1;
 const ANY_CHANCE_MIN: f32 = 0.45;
 /// What the wait for a frame that nobody took is worth.
 const DELAY_MS: f32 = 50.0;
+/// What a payment's wait is worth beside the airtime of the relays around. Airtime buys a shorter batch interval, so at
+/// twice this a payer would neither gain nor lose. Texts would lose. `journal/round-trip.md` has the trials.
+const WAIT_PRICE: f32 = 0.04;
 
 /// A piece that is lost unnoticed costs its payers a timeout, which is worth this many full frames however
 /// short it is. Weighed by their own length, three times as many seals were lost.
@@ -148,7 +153,7 @@ impl Sender<'_> {
         let frame_ms = (reach.cost_ms + (1.0 - reach.confirmed) * DELAY_MS) / reach.confirmed;
         let (chance, untaken_ms) = match is_trusted {
             true => (1.0 - untaken, LOST_FRAMES * airtime_ms(Sf7, LOST_FRAME_BYTES) * self.usual_price),
-            false => (answered, DELAY_MS),
+            false => (answered, DELAY_MS + self.wait_ms(PATIENT_SLOT.mul_f32(takers.len() as f32 + 0.5))),
         };
         let cost_ms = (frame_ms + cost_ms + untaken * untaken_ms) / (1.0 - untaken);
         let hop = Hop::Any(takers.iter().map(|&taker| candidates[taker].relay).collect());
@@ -156,9 +161,14 @@ impl Sender<'_> {
         Route { echo, ack_sf: Sf7, chance, cost_ms, ..Route::direct(hop, reach.sf) }
     }
 
+    fn wait_ms(&self, wait: Duration) -> f32 {
+        1000.0 * wait.as_secs_f32() * WAIT_PRICE * self.usual_price
+    }
+
     fn outcome(&self, plan: Plan, takers: &[usize], chances: &[f32]) -> Outcome {
         let Plan { bytes, candidates, reach, is_trusted } = plan;
         let mut outcome = Outcome { untaken: 1.0, ..Outcome::default() };
+        let echo = reach.echo.map_or(Duration::ZERO, |it| it.span(bytes, it.copies));
         for (place, &index) in takers.iter().enumerate() {
             let (taker, mut hush) = (&candidates[index], Hush::default());
             for &later in &takers[place + 1..] {
@@ -171,7 +181,9 @@ impl Sender<'_> {
             }
             let (ack, hush_ms) = hush.cheapest(taker.price, self.ack_echo_ms(taker.price));
             let takes = outcome.untaken * chances[index];
-            outcome.cost_ms += takes * (taker.cost_ms + hush_ms);
+            let wait_ms =
+                self.wait_ms(if place == 0 { echo / 2 } else { echo + PATIENT_SLOT * place as u32 });
+            outcome.cost_ms += takes * (taker.cost_ms + hush_ms + wait_ms);
             outcome.answered += takes * taker.back.of_either(ack);
             outcome.untaken -= takes;
         }

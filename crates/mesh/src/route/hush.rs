@@ -9,8 +9,8 @@ use super::Odds;
 use super::cost::{ACK_FRAME_BYTES, airtime_ms};
 
 const ACK_FACTORS: [SpreadingFactor; 3] = [Sf7, Sf8, Sf9];
-/// A second copy of a piece goes on for a hop or so, and must then be hushed itself.
-const FORK_FRAMES: f32 = 1.6;
+/// A second copy of a piece goes on for a hop or two, and must then be hushed itself.
+const FORK_FRAMES: f32 = 2.5;
 
 /// How often a taker is heard at one site.
 #[derive(Clone, Copy, Default)]

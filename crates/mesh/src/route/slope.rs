@@ -9,6 +9,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
+use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_charter::RelayId;
 
 use super::cost;
@@ -19,6 +20,8 @@ use crate::wire::{End, Piece};
 /// What the witness that takes a parcel for its ward will spend on it, as far as the choice of
 /// witness goes.
 const SEAT_MS: f32 = 60.0;
+/// And what the ward will spend on each seat that is out of reach of that witness, even by an echo.
+const MISSED_SEAT_MS: f32 = 60.0;
 /// A last hop that has turned out to be too faint costs this many times what the survey says.
 const FADED_FACTOR: f32 = 20.0;
 
@@ -94,7 +97,14 @@ pub fn height_of<const N: usize>(atlas: &Atlas, piece: &Piece, relays: [RelayId;
 fn feet(atlas: &Atlas, to: End) -> Vec<(RelayId, f32, f32)> {
     match to {
         End::Relay(relay) => vec![(relay, 0.0, 1.0)],
-        End::Ward(ward) => atlas.charter().ward(ward).seats.map(|seat| (seat, 0.0, SEAT_MS)).into(),
+        End::Ward(ward) => {
+            let seats = atlas.charter().ward(ward).seats;
+            let missed =
+                |from, to| (1.0 - atlas.chance(from, to, Sf7)) * (1.0 - atlas.ack_echo_chance(from, to));
+            let misses =
+                |from| seats.iter().filter(|&&to| to != from).map(|&to| missed(from, to)).sum::<f32>();
+            seats.map(|seat| (seat, 0.0, SEAT_MS + MISSED_SEAT_MS * misses(seat))).into()
+        }
         End::Pocket(_, place) | End::Around(place) => (atlas.relay_links(place.spot).iter())
             .map(|link| RelayId(link.to.0))
             .filter_map(|relay| {

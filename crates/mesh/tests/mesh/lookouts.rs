@@ -8,11 +8,11 @@ use harrow_mesh::wire::{self, Body, Echo, Exit, Speaker};
 
 use crate::valley::*;
 
-const SHOPPERS: usize = 200;
-const ROUNDS: usize = 40;
+pub const SHOPPERS: usize = 200;
+pub const ROUNDS: usize = 40;
 
 /// Of the market's relays, 3 and 4 stand in the square, and 2 and 5 reach a handset there three times in ten.
-fn market(believed: Survey, truth: &Survey) -> Valley {
+pub fn market(believed: Survey, truth: &Survey) -> Valley {
     market_with_seed(believed, truth, 1)
 }
 
@@ -23,7 +23,7 @@ fn market_with_seed(believed: Survey, truth: &Survey, seed: u64) -> Valley {
     valley
 }
 
-fn chatter(valley: &mut Valley, seconds: u64) {
+pub fn chatter(valley: &mut Valley, seconds: u64) {
     for _ in 0..seconds {
         let second = valley.now.as_secs();
         valley.send(

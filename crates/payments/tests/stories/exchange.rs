@@ -827,7 +827,7 @@ impl Exchange {
             !is_relay(from) && matches!(to, Address::Nearby | Address::InEarshot(_) | Address::Room(_));
         let to = match to {
             Address::Ward(ward) => entry(ward).unwrap_or(to),
-            Address::Seats(_) => Address::Nearby,
+            Address::Seats(_) | Address::SomeSeats(..) => Address::Nearby,
             Address::HandsetAt { handset, .. } | Address::InEarshot(handset) => Address::Handset(handset),
             _ => to,
         };

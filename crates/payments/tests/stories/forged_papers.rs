@@ -203,6 +203,8 @@ fn takings_are_not_swelled_by_false_records_nor_by_adding_a_voucher_to_its_certi
 #[test]
 fn totals_allow_for_a_certificate_that_none_of_their_signers_has_seen() {
     let mut exchange = with_hidden_certificate(order(ANN, 0, VENDOR, 500), &[]);
+    // The fourth voter is about to go on without the fifth, which would bring the certificate to light.
+    exchange.lose(|_, _, message| matches!(message, Message::Tour { .. }));
     exchange.switch_on(handset(VENDOR));
     exchange.wait_s(30);
     let ceiling = exchange.said.iter().find_map(|(.., message)| match message {

@@ -137,6 +137,11 @@ impl Replica {
 
     /// Asks all in earshot. Where that is nobody, or `peer` is known to be the one, the mesh carries it there.
     pub fn want(&self, turn: &mut Turn, peer: Seat, want: Want) {
+        self.want_of(turn, peer, want, Seats::default());
+    }
+
+    /// If one of the `holders` is in earshot, only that one is asked. The second in turn too often missed the first's answer.
+    pub fn want_of(&self, turn: &mut Turn, peer: Seat, want: Want, holders: Seats) {
         let to = self.aloud_to(peer);
         let of = if to == Address::Nearby {
             self.topology.in_earshot_of(self.seat)
@@ -145,7 +150,10 @@ impl Replica {
         };
         // Only the asker can choose. Peers who each judged their own airtime would often answer together.
         let first =
-            of.iter().min_by_key(|&peer| self.cost_of_answer(turn, peer) as u64).into_iter().collect();
+            of.iter().min_by_key(|&peer| (!holders.contains(peer), self.cost_of_answer(turn, peer) as u64));
+        let is_sure = first.is_some_and(|it| holders.contains(it));
+        let first = first.into_iter().collect();
+        let of = if is_sure { first } else { of };
         turn.send(to, Urgency::Payment, &Message::Want { ward: self.ward, of, first, want });
     }
 

@@ -62,8 +62,9 @@ pub enum Way {
     Addressed,
     /// By the seat that it was addressed to.
     Called,
-    /// On its way to the ward, or in answer to a question.
+    /// On its way to the ward.
     Overheard,
+    Answered,
 }
 
 impl Gathering {
@@ -126,7 +127,7 @@ impl Votes {
         if whole.as_ref().is_some_and(|it| !is_source(it, turn)) {
             return events;
         }
-        if way != Way::Overheard {
+        if matches!(way, Way::Addressed | Way::Called) {
             self.hearsay.note_part_called(turn.now, batch);
             let is_new = self.gathering.note_arrival(turn.now, &part, clerk, way == Way::Addressed);
             if is_new && way == Way::Addressed && self.hearsay.certificate(batch, me.core.books()).is_none() {
@@ -134,7 +135,11 @@ impl Votes {
                 turn.send(Address::Seats(me.ward), Urgency::Payment, &call);
             }
         }
-        if let Some(submission) = whole.filter(|_| self.gathering.stand_down(batch)) {
+        if whole.is_some() && way == Way::Overheard {
+            // The seat that this is on its way to will begin, unless it is lost there.
+            let charge = self.gathering.batches.get_mut(&batch).and_then(|it| it.charge.as_mut());
+            charge.into_iter().for_each(|it| *it = Charge::Peers(turn.now + HOLD * 2));
+        } else if let Some(submission) = whole.filter(|_| self.gathering.stand_down(batch)) {
             events.push(Event::Submitted { submission: submission.into(), clerk });
         }
         events
@@ -161,9 +166,17 @@ impl Votes {
         Vec::new()
     }
 
-    pub fn ask_for_parts(&mut self, turn: &mut Turn, me: &Replica) {
-        let Gathering { parts, batches, spoiled } = &mut self.gathering;
+    pub fn ask_for_parts(&mut self, turn: &mut Turn, me: &Replica) -> Events {
+        let (Gathering { parts, batches, spoiled }, mut events) = (&mut self.gathering, Vec::new());
         for (&batch, arrival) in batches {
+            if let Some((submission, _)) = self.hearsay.submission(batch)
+                && arrival.charge.take_if(|it| it.due().is_some_and(|due| due <= turn.now)).is_some()
+            {
+                events.push(Event::Submitted {
+                    submission: Submission::clone(submission).into(),
+                    clerk: arrival.clerk,
+                });
+            }
             let held = parts.indices(batch);
             arrival.charge = Some(match arrival.charge {
                 Some(Charge::Peers(due)) if due <= turn.now => {
@@ -182,6 +195,7 @@ impl Votes {
                 _ => continue,
             });
         }
+        events
     }
 
     /// What a peer that holds these parts of a batch needs besides.

@@ -15,9 +15,11 @@ pub const SLOT: Duration = Duration::from_millis(420);
 const ASK_SLOT: Duration = Duration::from_millis(150);
 /// How long a tour waits here for what this witness has asked for, which may come by way of an echo.
 pub const HOLD: Duration = Duration::from_millis(3500);
+/// One more copy of a call comes within this, if any does.
+pub const ECHO_WAIT: Duration = Duration::from_secs(2);
 /// A step is most often followed, and only the follower not heard. So its speaker listens this much longer
 /// for any later step, or the seal.
-const FOLLOW: Duration = Duration::from_secs(3);
+const FOLLOW: Duration = Duration::from_millis(1800);
 /// Where a voter had less airtime than this, the next step is likelier to be waiting for some than lost,
 const DRY_SPARE: Duration = Duration::from_millis(1500);
 /// and is given this long. Sent again sooner, it forks the tour: `journal/storms.md`.
@@ -73,7 +75,7 @@ impl Guest {
 
     pub fn let_others_go(&mut self, now: Time) {
         let after = self.step.takers.len().saturating_sub(self.place as usize + 1) as u32;
-        let echo = if self.step.is_being_called { HOLD } else { Duration::ZERO };
+        let echo = if self.step.is_being_called { ECHO_WAIT } else { Duration::ZERO };
         self.wait_for(Wait::Others, now + SLOT * after + ASK_SLOT * self.place + echo);
     }
 
@@ -141,7 +143,7 @@ impl Guests {
     }
 
     pub fn await_follower(&mut self, now: Time, step: Step) {
-        let echo = if step.is_being_called { HOLD } else { Duration::ZERO };
+        let echo = if step.is_being_called { ECHO_WAIT } else { Duration::ZERO };
         let wait = if step.spare.at_least() < DRY_SPARE {
             DRY_FOLLOW
         } else {

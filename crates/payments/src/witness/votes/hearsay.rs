@@ -94,6 +94,11 @@ impl Hearsay {
         })
     }
 
+    /// The peers that are known to hold the batch.
+    pub fn holders(&self, batch: Reference) -> Seats {
+        self.rumours.get(&batch).map_or(Seats::default(), |it| it.involved)
+    }
+
     pub fn note_call(&mut self, now: Time, batch: Reference) {
         self.rumour(now, batch).called_at.get_or_insert(now);
     }
@@ -264,13 +269,15 @@ impl Votes {
             let held = self.gathering.held(batch);
             let rumour = self.hearsay.rumour(turn.now, batch);
             let peer = peer.filter(|_| rumour.asks == 0).or(anyone);
+            let holders =
+                if rumour.asks == 0 && rumour.submission.is_none() { involved } else { Seats::default() };
             rumour.asks += 1;
             rumour.ask_at =
                 (rumour.asks < ASKS_MAX).then(|| turn.after_about(PATIENCE.after(2 * rumour.asks - 1)));
             let want = if rumour.submission.is_some() { Want::Seal(batch) } else { Want::Batch(batch, held) };
             // A ward that is short of airtime has better uses for it. What is needed will be asked for then.
             if let Some(peer) = peer.filter(|_| turn.carrier.reserve() > Duration::from_secs(1)) {
-                me.want(turn, peer, want);
+                me.want_of(turn, peer, want, holders);
             }
         }
     }

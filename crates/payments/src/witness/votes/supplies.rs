@@ -87,7 +87,15 @@ impl Votes {
             if let Message::Call { submission, .. } = &answer {
                 self.hearsay.note_call(now, submission.batch.reference());
             }
-            turn.send(Address::Seats(me.ward), Urgency::Payment, &answer);
+            let batch = match &answer {
+                Message::Call { submission, .. } => Some(submission.batch.reference()),
+                Message::CallPart { part, .. } => Some(part.name),
+                Message::Show { record: Record::Certificate(it) } => Some(it.batch.reference()),
+                _ => None,
+            };
+            let lacking = batch.map_or(Seats::default(), |it| self.hearsay.holders(it)).others();
+            let to = Address::SomeSeats(me.ward, lacking.iter().fold(0, |bits, seat| bits | 1 << seat));
+            turn.send(to, Urgency::Payment, &answer);
         }
     }
 

@@ -15,7 +15,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, QUORUM, Urgency};
 
 use super::Votes;
-use super::guests::{Guest, HOLD, Wait};
+use super::guests::{ECHO_WAIT, Guest, HOLD, Wait};
 use super::telling::name_a_gap;
 use crate::message::{Message, Spare, Step, Want};
 use crate::papers::{Order, Phase, RecordKey, Reference, Seat, Seats, Stamp, Submission, Tally};
@@ -291,7 +291,8 @@ impl Votes {
         match guest.wait {
             Wait::Turn => guest.let_others_go(turn.now),
             Wait::Others => {
-                me.want(turn, from, Want::Batch(guest.step.batch, self.gathering.held(guest.step.batch)));
+                let (batch, voters) = (guest.step.batch, guest.step.tally.votes.keys().copied().collect());
+                me.want_of(turn, from, Want::Batch(batch, self.gathering.held(batch)), voters);
                 guest.wait_for(Wait::Batch, turn.now + HOLD * 2);
             }
             // Handed back, unless it was itself handed back to this seat.
@@ -371,7 +372,7 @@ impl Votes {
         // A seat that cannot vote would take the step out of the hands of a slower one that can.
         let may_take = |&seat: &Seat| seat == next || !me.is_waking(turn.now, seat);
         step.takers = me.topology.takers(me.seat, &ranked.into_iter().filter(may_take).collect::<Vec<_>>());
-        step.is_being_called = self.hearsay.was_called_since(batch, turn.now - HOLD);
+        step.is_being_called = self.hearsay.was_called_since(batch, turn.now - ECHO_WAIT);
         if step.takers.is_empty() {
             self.entrust_step(turn, me, next, step);
         } else {

@@ -1,0 +1,106 @@
+//! A batch's way out of a market and into its ward.
+
+use harrow_base::radio::SpreadingFactor;
+use harrow_charter::Urgency::Payment;
+use harrow_charter::{Address, Class, HandsetId, RelayId, Survey, WardId};
+use harrow_mesh::Port;
+use harrow_mesh::wire::{self, Body, End, Hop, Piece, Place, Pocket, Speaker};
+
+use crate::lookouts::{ROUNDS, SHOPPERS, chatter, market};
+use crate::valley::*;
+
+const WARD: WardId = WardId(0);
+
+fn submit(valley: &mut Valley, round: usize, seconds: u64) -> Option<usize> {
+    valley.send_as(Class::Batch, RELAYS + round, Address::Ward(WARD), Payment, &[round as u8; 150]);
+    valley.run(1);
+    chatter(valley, seconds);
+    (0..RELAYS).find(|&relay| valley.has(relay, &[round as u8; 150]))
+}
+
+/// Who sent each copy of a batch.
+fn copiers(valley: &Valley) -> impl Iterator<Item = usize> {
+    let copies =
+        valley.frames.iter().filter(|(.., it)| it.bytes.len() > 150 && it.tuning.sf > SpreadingFactor::Sf7);
+    copies.map(|(_, node, _)| *node)
+}
+
+#[test]
+fn the_crowd_makes_the_copies_of_a_batch_in_its_aggregators_place() {
+    let valley = &mut market(survey(), &survey());
+    let (mut by_deputies, mut own) = (0, 0);
+    for round in 0..ROUNDS {
+        valley.frames.clear();
+        assert!(submit(valley, round, 15).is_some());
+        assert!(copiers(valley).count() <= 3, "one deputy is enough");
+        own += copiers(valley).filter(|&node| node == RELAYS + round).count();
+        by_deputies += copiers(valley).filter(|&node| node != RELAYS + round).count();
+    }
+    assert!(by_deputies >= ROUNDS && own <= by_deputies / 8, "{by_deputies} and {own}");
+}
+
+#[test]
+fn an_aggregator_that_no_deputy_helps_makes_its_own_copies() {
+    let valley = &mut market(survey(), &survey());
+    for node in RELAYS..RELAYS + SHOPPERS {
+        valley.with(node, |mesh, now| mesh.note_trade(now, true, false));
+    }
+    let mut copies = 0;
+    for round in 0..10 {
+        valley.frames.clear();
+        assert!(submit(valley, round, 15).is_some());
+        assert!(copiers(valley).all(|node| node == RELAYS + round));
+        copies += copiers(valley).count();
+    }
+    assert!(copies >= 10);
+}
+
+/// How many of the batches were called out by the seat that got them.
+fn calls(survey: Survey) -> usize {
+    let valley = &mut market(survey.clone(), &survey);
+    let mut is_called = |&round: &usize| {
+        let Some(seat) = submit(valley, round, 3) else { return true };
+        valley.frames.clear();
+        valley.send_as(Class::Batch, seat, Address::Seats(WARD), Payment, &[!round as u8; 150]);
+        chatter(valley, 20);
+        valley.frames.iter().any(|(_, node, frame)| *node == seat && frame.bytes.len() > 150)
+    };
+    (0..10).filter(|round| is_called(round)).count()
+}
+
+#[test]
+fn a_batch_that_every_seat_must_have_overheard_is_not_called_out() {
+    let close = survey_of_relays(|_, _| Some(6.0));
+    let in_square =
+        (0..RELAYS as u16).fold(close.clone(), |it, relay| with_link(it, relay, MARKET.0, Some(8.0)));
+    assert_eq!((calls(in_square), calls(close)), (0, 10));
+}
+
+#[test]
+fn a_relay_that_learns_that_a_batch_has_arrived_stops_sending_it() {
+    let sendings = |is_told: bool| {
+        let mut valley = Valley::new(1);
+        valley.run(600);
+        let seats = valley.atlas.charter().ward(WARD).seats.map(|it| it.index());
+        let outsider = (0..RELAYS).find(|it| !seats.contains(it)).unwrap();
+        seats.into_iter().for_each(|seat| valley.switch_off(seat));
+        valley.frames.clear();
+        let from =
+            End::Pocket(Pocket::Handset(HandsetId(4)), Place { spot: MARKET, sf: SpreadingFactor::Sf7 });
+        let piece = Piece::new(Port::Ledger, Payment, from, End::Ward(WARD), vec![1; 150]);
+        let hop = Hop::Any([RelayId::at(outsider)].into_iter().collect());
+        let body = Body { pieces: vec![(hop, Piece { class: Class::Batch, ..piece })], ..Body::default() };
+        let speaker = Speaker::Relay { id: RelayId::at(outsider ^ 1), scarcity: Default::default() };
+        let (frame, _) = wire::seal(&valley.atlas, valley.now, speaker, &body);
+        valley.hear(outsider, &frame, SpreadingFactor::Sf7, 6.0);
+        valley.run(1);
+        let sent = |valley: &Valley| {
+            valley.frames.iter().filter(|it| it.1 == outsider && it.2.bytes.len() > 150).count()
+        };
+        let before = sent(&valley);
+        valley.with(outsider, |mesh, now| mesh.drop_arrived(now, &[if is_told { 1 } else { 2 }; 150]));
+        valley.run(12);
+        sent(&valley) - before
+    };
+    assert!(sendings(true) == 0 && sendings(false) > 0);
+}
