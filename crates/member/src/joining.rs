@@ -13,10 +13,14 @@ pub const HANDSET_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 168, 72, 1);
 
 /// What follows the handset's address in an application's link.
 pub fn application_path(name: &str, edition: u32, slip: &str) -> String {
-    // A QR code packs capitals and digits more tightly than small letters.
-    let (kind, digits) = slip.split_once(':').unwrap_or_default();
     let name: String = form_urlencoded::byte_serialize(name.as_bytes()).collect();
-    format!("/#/admit?name={name}&edition={edition}&application={kind}:{}", digits.to_uppercase())
+    format!("/#/admit?name={name}&edition={edition}&application={}", packed(slip))
+}
+
+/// The same slip for a QR code, which packs capitals and digits more tightly than small letters.
+pub fn packed(slip: &str) -> String {
+    let (kind, digits) = slip.split_once(':').unwrap_or_default();
+    format!("{kind}:{}", digits.to_uppercase())
 }
 
 /// The member who has the key of this seed. A charter that lets other words move the account is not one to join.

@@ -22,10 +22,10 @@ use harrow_node::{Atlas, Boot, Fetcher, Handset, Node, Notice, Output, Owner};
 use rand::{Rng, SeedableRng};
 
 pub use self::keys::Claim;
-pub use self::profile::{Applicant, Profile, ROWS_FORMAT};
-use self::profile::{FORMAT, READ, TABLES};
+pub use self::profile::{Applicant, Plea, Profile, ROWS_FORMAT};
+use self::profile::{LABEL, READ, TABLES};
 use crate::store::{Health, Store, StoreError};
-use crate::{BadExchange, Board, Exchange, Flash, FlashError};
+use crate::{BadExchange, Board, Exchange, Flash, FlashError, View};
 
 /// Memory holds the rows twice: as the store has them, and as the node does. This many fit in 8 MB, with both.
 const ROWS_BYTES_MAX: usize = 1536 << 10;
@@ -43,6 +43,10 @@ pub enum Unfit {
         "Another release saved this handset's data, in format {0}. Load that release again, and nothing will be lost."
     )]
     Format(u32),
+    #[error(
+        "This handset's account is of another exchange than the file that it was given. Load the right file, and nothing will be lost."
+    )]
+    Foreign,
 }
 
 /// Why something was not done, in words for the member.
@@ -118,19 +122,20 @@ impl Device {
         exchange: Exchange,
     ) -> Result<Self, Unfit> {
         let mut store = Store::open(flash)?;
-        if let Some(Ok(((), format))) = FORMAT.rows(store.rows()).next()
-            && format != ROWS_FORMAT
-        {
-            return Err(Unfit::Format(format));
+        let id = exchange.atlas.charter().id;
+        match LABEL.rows(store.rows()).next() {
+            Some(Ok(((), (format, _)))) if format != ROWS_FORMAT => return Err(Unfit::Format(format)),
+            Some(Ok(((), (_, own)))) if own != id => return Err(Unfit::Foreign),
+            _ => {}
         }
         let mark = board.mark();
         // If either fails, the screen says that the flash is worn.
         if store.health() == Health::Damaged {
-            let _ = store.replace(|rows| broken_off(salvage(rows)));
+            let _ = store.replace(|rows| broken_off(salvage(rows, id)));
         } else if continuity::judge(store.rows(), mark) == Verdict::Old {
             tracing::warn!("the flash is not as the handset left it");
             let _ = store.replace(|mut rows| {
-                broken_off(if mark_as_old(&mut rows).is_ok() { rows } else { salvage(rows) })
+                broken_off(if mark_as_old(&mut rows).is_ok() { rows } else { salvage(rows, id) })
             });
         }
         let start = continuity::judge(store.rows(), mark).start();
@@ -286,7 +291,7 @@ impl Device {
     ) -> Result<(), Refusal> {
         let mut profile = self.profile.clone();
         change(&mut profile);
-        profile.put(&mut writes);
+        profile.put(self.fetched.id, &mut writes);
         self.save(writes).or_else(|_| self.check_flash())?;
         self.profile = profile;
         Ok(())
@@ -309,6 +314,17 @@ impl Device {
         self.board.keep_mark(fresh);
         self.mark = Some(fresh);
         Ok(())
+    }
+
+    /// Makes the handset blank. The screen says so meanwhile, since it can take minutes.
+    pub fn erase(&mut self) -> Result<(), Refusal> {
+        self.check_flash()?;
+        self.board.show(Some(&View { title: "Erasing: leave it on".into(), ..View::default() }));
+        let erased = self.store.erase();
+        (self.profile, self.read, self.fetched) =
+            (Profile::default(), BTreeMap::new(), self.atlas.charter().clone());
+        self.restart();
+        erased.map_err(|_| "The flash is worn, and may still hold keys and texts. Do not pass it on.".into())
     }
 
     /// For while the screen is off.
@@ -423,12 +439,12 @@ fn broken_off(mut rows: Disk) -> Disk {
 }
 
 /// What a handset can start from, of a flash that has lost rows of any table.
-fn salvage(mut rows: Disk) -> Disk {
+fn salvage(mut rows: Disk, exchange: [u8; 16]) -> Disk {
     let own = Vec::from(TABLES.map(|table| rows.take_table(table)));
     let mut rows = Handset::salvage(rows, &(0..=u8::MAX).collect(), false);
     rows.extend(own.into_iter().flatten());
     let mut writes = Writes::default();
-    Profile { has_lost_rows: true, ..Profile::load(&rows).unwrap_or_default() }.put(&mut writes);
+    Profile { has_lost_rows: true, ..Profile::load(&rows).unwrap_or_default() }.put(exchange, &mut writes);
     writes.apply_to(&mut rows);
     rows
 }

@@ -116,6 +116,12 @@ impl Store {
         self.attempt(Self::checkpoint)
     }
 
+    /// Leaves no trace of any row. After a power cut the rows are all there, or all gone but for traces.
+    pub fn erase(&mut self) -> Result<(), StoreError> {
+        self.replace(|_| Disk::new())?;
+        self.log.scrub()
+    }
+
     /// For an idle moment. It makes a checkpoint if one will soon be needed, since that stops the handset for some seconds.
     pub fn tidy(&mut self) {
         let soon = self.reserve(self.bytes) + self.log.good_sectors() / SPARE_PARTS;

@@ -187,6 +187,28 @@ fn a_wrong_setting_is_blamed_on_the_file_that_holds_it() {
 }
 
 #[test]
+fn a_pocket_handsets_file_is_made_only_from_legal_settings_and_replaces_no_other_file() {
+    let exchange = Exchange::with(SEVENTH, "");
+    succeeds(&mut exchange.run("found", &["--now"]));
+    let (blank, file) = (exchange.at("founded/blank-handset"), exchange.at("exchange.bin"));
+    let make = |out: &str| harrow(&["pocket-file", &blank, "--out", out]);
+    succeeds(&mut make(&file));
+    succeeds(&mut make(&file));
+    let loaded = harrow_pocket::Exchange::in_place(fs::read(&file).unwrap().leak()).unwrap();
+    assert_eq!(**loaded.atlas.charter(), Folder::at(&blank).charter().unwrap());
+
+    let path = format!("{blank}/settings.toml");
+    assert!(fails(&mut make(&path)).contains("left as it is"));
+    let settings = fs::read_to_string(&path).unwrap();
+    for (old, new, why) in
+        [("power_dbm = 14", "power_dbm = 20", "plan.power_dbm"), ("eu868", "simulated", "no limits")]
+    {
+        fs::write(&path, settings.replace(old, new)).unwrap();
+        assert!(fails(&mut make(&file)).contains(why), "{new}");
+    }
+}
+
+#[test]
 fn a_mistyped_folder_is_said_to_hold_no_plan() {
     let nowhere = tempfile::tempdir().unwrap();
     for command in [&["plan"][..], &["wards"], &["found", "--now"]] {

@@ -7,12 +7,12 @@ use alloc::sync::Arc;
 use harrow_base::disk::Writes;
 use harrow_charter::keys::Words;
 use harrow_charter::signature::Pairings;
-use harrow_charter::stewardship::Slip;
+use harrow_charter::stewardship::{Move, Slip};
 use harrow_charter::{Charter, MemberId};
-use harrow_member::joining::{HANDSET_ADDRESS, admitted, application_path};
+use harrow_member::joining::{HANDSET_ADDRESS, admitted, application_path, packed};
 use harrow_node::{continuity, latest_charter, open_account};
 
-use super::profile::{Applicant, Pin, Resident};
+use super::profile::{Applicant, Pin, Plea, Resident};
 use super::{Device, Refusal};
 
 /// A key that the charter lists, and that waits for its PIN.
@@ -32,20 +32,30 @@ impl Device {
         }
         self.admission = self.profile.applicant.as_ref().and_then(|it| {
             let member = admitted(&it.seed, it.recovery, self.charter())?;
-            Some(Claim { member, seed: it.seed, is_new: it.link.is_some() })
+            Some(Claim { member, seed: it.seed, is_new: matches!(it.plea, Plea::Admit(_)) })
         });
     }
 
     /// `name` is a newcomer's. Without it, they say that they were admitted since the handset's charter was made.
     pub fn apply(&mut self, words: &Words, name: Option<&str>) -> Result<(), Refusal> {
         let path = |name| application_path(name, self.charter().edition(), &words.apply().to_slip());
-        let link = name.map(|name| format!("https://{HANDSET_ADDRESS}{}", path(name)));
+        let plea = name
+            .map_or(Plea::Nothing, |name| Plea::Admit(format!("https://{HANDSET_ADDRESS}{}", path(name))));
         self.set_applicant(Some(Applicant {
             seed: words.seed(0),
             recovery: words.fingerprint(),
-            link,
+            plea,
             number: None,
         }))
+    }
+
+    /// The relays hear the new key only once the steward has moved the account to it.
+    pub fn ask_for_move(&mut self, member: MemberId, words: &Words) -> Result<(), Refusal> {
+        let generation = self.charter().generation(member) + 1;
+        let slip = Move::sign(member, generation, words, self.charter()).to_slip();
+        let (seed, recovery, plea) =
+            (words.seed(generation), words.fingerprint(), Plea::Move(packed(&slip), member));
+        self.set_applicant(Some(Applicant { seed, recovery, plea, number: None }))
     }
 
     pub fn set_applicant(&mut self, applicant: Option<Applicant>) -> Result<(), Refusal> {

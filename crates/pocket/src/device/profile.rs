@@ -11,11 +11,12 @@ use serde::{Deserialize, Serialize};
 /// The daemon's format of rows, which the firmware shares. It has had no other, so it has no migration yet.
 pub const ROWS_FORMAT: u32 = 16;
 
-pub const FORMAT: Table<(), u32> = Table::new(0xf0);
+/// The format, and the exchange's id.
+pub const LABEL: Table<(), (u32, [u8; 16])> = Table::new(0xf0);
 const PROFILE: Table<(), Profile> = Table::new(0xf1);
 /// For a member and a sender, the number of the first text that is unread.
 pub const READ: Table<(MemberId, MemberId), u64> = Table::new(0xf2);
-pub const TABLES: [u8; 3] = [FORMAT.prefix, PROFILE.prefix, READ.prefix];
+pub const TABLES: [u8; 3] = [LABEL.prefix, PROFILE.prefix, READ.prefix];
 
 /// It guards the keypad and not the flash, where the key lies beside it. So its hash need not be dear.
 pub type Pin = harrow_member::pin::Pin<64>;
@@ -39,10 +40,20 @@ pub struct Resident {
 pub struct Applicant {
     pub seed: [u8; 32],
     pub recovery: Fingerprint,
-    /// What to show the steward. There is none if the words were made on another handset.
-    pub link: Option<String>,
+    pub plea: Plea,
     /// As the steward has said. The handset speaks under it, to ask the relays for the admission.
     pub number: Option<MemberId>,
+}
+
+/// What the steward is asked for, with what the code for them holds.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Plea {
+    /// The words were made here, so no other handset has had the account.
+    Admit(String),
+    /// This member's account, to this key from one that a thief may have.
+    Move(String, MemberId),
+    /// They were admitted after the exchange's file was made.
+    Nothing,
 }
 
 impl Profile {
@@ -50,8 +61,8 @@ impl Profile {
         Ok(PROFILE.rows(rows).next().transpose()?.map(|((), profile)| profile).unwrap_or_default())
     }
 
-    pub fn put(&self, writes: &mut Writes) {
-        FORMAT.put(writes, &(), &ROWS_FORMAT);
+    pub fn put(&self, exchange: [u8; 16], writes: &mut Writes) {
+        LABEL.put(writes, &(), &(ROWS_FORMAT, exchange));
         PROFILE.put(writes, &(), self);
     }
 }

@@ -155,6 +155,23 @@ impl Log {
         Ok(())
     }
 
+    /// Erases every sector that is not in the chain, so that nothing old can be read from the chip.
+    pub fn scrub(&mut self) -> Result<(), StoreError> {
+        let mut is_clean = true;
+        for sector in 0..self.uses.len() {
+            is_clean &= self.uses[sector] == Use::Chained || self.is_blank(sector) || self.erase(sector);
+        }
+        is_clean.then_some(()).ok_or(StoreError::Worn)
+    }
+
+    fn erase(&mut self, sector: usize) -> bool {
+        self.flash.erase(sector).is_ok() && self.is_blank(sector)
+    }
+
+    fn is_blank(&mut self, sector: usize) -> bool {
+        self.holds(sector * SECTOR_BYTES, &[0xff; SECTOR_BYTES])
+    }
+
     fn write(&mut self, mut rest: &[u8], purpose: Use) -> Result<(), StoreError> {
         let mut is_first = true;
         while !rest.is_empty() {
@@ -181,9 +198,7 @@ impl Log {
             let number = self.last.0.checked_add(1).ok_or(StoreError::Worn)?;
             self.last = (number, sector);
             let header = Header { number, is_checkpoint: purpose == Use::Drafted, previous, previous_end };
-            let is_blank =
-                self.flash.erase(sector).is_ok() && self.holds(sector * SECTOR_BYTES, &[0xff; SECTOR_BYTES]);
-            if is_blank && self.program(sector, 0, &header.emit()) {
+            if self.erase(sector) && self.program(sector, 0, &header.emit()) {
                 self.uses[sector] = purpose;
                 return Ok(*self.head.insert(Head { sector, number, end: HEADER_BYTES, is_open: true }));
             }

@@ -12,7 +12,7 @@ use harrow_member::words::{self, WORDS};
 
 use super::form::{Field, Form, Step};
 use super::{Page::Door, sentence};
-use crate::device::{Applicant, Claim, Device};
+use crate::device::{Applicant, Claim, Device, Plea};
 use crate::{Style, Tone};
 
 const NAME_BYTES_MAX: usize = 64;
@@ -23,8 +23,8 @@ pub enum Page {
     Name,
     /// From this word on.
     NewWords(String, Words, usize),
-    /// The words that have been typed. A newcomer types theirs back, with the name and the words that they were given.
-    Typing(Vec<&'static str>, Option<(String, Words)>),
+    /// With the words that have been typed.
+    Typing(Vec<&'static str>, Errand),
     Unknown(Words),
     Code(String),
     Number,
@@ -34,23 +34,37 @@ pub enum Page {
     Pin(MemberId),
 }
 
+/// What the words are typed for.
+#[derive(Clone)]
+pub enum Errand {
+    /// A newcomer types back the words that they were given.
+    Join(String, Words),
+    Recover,
+    Move,
+}
+
 impl Page {
-    pub const RECOVER: super::Page = Door(Self::Typing(Vec::new(), None));
+    pub const RECOVER: super::Page = Door(Self::Typing(Vec::new(), Errand::Recover));
 
     pub fn form(&self, device: &Device, typed: &str) -> Option<Form> {
         Some(match self.clone() {
             Self::Name => name(),
             Self::NewWords(name, words, first) => new_words(name, words, first),
-            Self::Typing(so_far, given) => typing(so_far, given, typed),
+            Self::Typing(so_far, errand) => typing(so_far, errand, typed),
             Self::Unknown(words) => unknown(words),
             Self::Code(link) => {
                 let mut form = Form::new("Show this to the steward. Then press Enter.");
                 form.link = Some(link);
-                form.submit(|_, _| Ok(Step::Replace(Door(Self::Number))))
+                let is_move = matches!(device.profile.applicant.as_ref()?.plea, Plea::Move(..));
+                form.submit(move |_, _| {
+                    Ok(if is_move { Step::Back } else { Step::Replace(Door(Self::Number)) })
+                })
             }
             Self::Number => number(device.profile.applicant.clone()?),
             Self::Abandon => Form::new("Start again?")
-                .line("If the steward has admitted you, only your 24 words will bring the account back.")
+                .line(
+                    "If the steward has acted on your code, only your 24 words will bring the account back.",
+                )
                 .choice("No", |_, _| Ok(Step::Back))
                 .choice("Yes, start again", |device, _| {
                     device.set_applicant(None).map(|()| Step::Session(None))
@@ -66,12 +80,13 @@ pub fn first(device: &Device, own: Option<MemberId>) -> Form {
     let residents = Vec::from_iter(device.profile.residents.keys().copied());
     match (&residents[..], &device.profile.applicant, device.admission) {
         ([], _, Some(claim)) => new_pin(device, claim, None),
-        ([], Some(applicant), None) => waiting(applicant),
+        ([], Some(applicant), None) => waiting(applicant.clone()),
         ([], None, None) => Form::new(&device.charter().name)
             .line("This handset has no account yet.\n")
             .when(device.profile.has_lost_rows, |form| form.styled(Style::Warning, "Its flash was damaged. Your words bring your account back."))
             .open("I want to join", Door(Page::Name))
-            .open("I have my recovery words", Page::RECOVER),
+            .open("I have my recovery words", Page::RECOVER)
+            .open("My handset was stolen", Door(Page::Typing(Vec::new(), Errand::Move))),
         _ if own.is_some() => Form::new("Catching up")
             .tone(Tone::Waiting)
             .line("The handset is asking the relays for news of the exchange that it has lost. Keep it near one.")
@@ -100,13 +115,17 @@ fn new_words(name: String, made: Words, first: usize) -> Form {
         .soft("Write them on paper, and show them to nobody. Only they can bring your account back.");
     let form = left.iter().zip(right).fold(form, |form, (left, right)| form.line(format!("{left}  {right}")));
     match first + WORDS_PER_PAGE {
-        WORDS => form.open("I have written all 24", Door(Page::Typing(Vec::new(), Some((name, made))))),
+        WORDS => form.open("I have written all 24", Door(Page::Typing(Vec::new(), Errand::Join(name, made)))),
         next => form.open("The other 12", Door(Page::NewWords(name, made, next))),
     }
 }
 
-fn typing(mut so_far: Vec<&'static str>, given: Option<(String, Words)>, typed: &str) -> Form {
-    let ask = if given.is_some() { "Check your paper: type each word." } else { "Type your recovery words." };
+fn typing(mut so_far: Vec<&'static str>, errand: Errand, typed: &str) -> Form {
+    let ask = if matches!(errand, Errand::Join(..)) {
+        "Check your paper: type each word."
+    } else {
+        "Type your recovery words."
+    };
     Form::new(&format!("Word {} of {WORDS}", so_far.len() + 1))
         .line(ask)
         .soft("Its first four letters will do.\n")
@@ -114,27 +133,25 @@ fn typing(mut so_far: Vec<&'static str>, given: Option<(String, Words)>, typed: 
         .field(Field::Word)
         .submit(move |device, typed| {
             let word = words::complete(typed).ok_or("No recovery word is spelt so.")?;
-            if given
-                .as_ref()
-                .is_some_and(|(_, made)| words::of(made).split(' ').nth(so_far.len()) != Some(word))
-            {
+            if matches!(&errand, Errand::Join(_, made) if words::of(made).split(' ').nth(so_far.len()) != Some(word)) {
                 return Err("That is not the word. Go back with Esc, and correct your paper.".into());
             }
             so_far.push(word);
             if so_far.len() < WORDS {
-                return Ok(Step::Push(Door(Page::Typing(so_far, given))));
+                return Ok(Step::Push(Door(Page::Typing(so_far, errand))));
             }
             let read = words::read(&so_far.join(" ")).map_err(sentence)?;
-            match (given, words::holder(&read, device.charter())) {
-                (Some((name, _)), _) => device.apply(&read, Some(&name)).map(|()| Step::Session(None)),
-                (None, Some((member, seed))) => {
+            match (errand, words::holder(&read, device.charter())) {
+                (Errand::Join(name, _), _) => device.apply(&read, Some(&name)).map(|()| Step::Session(None)),
+                (Errand::Move, Some((member, _))) => device.ask_for_move(member, &read).map(|()| Step::Session(None)),
+                (Errand::Recover, Some((member, seed))) => {
                     let claim = Claim { member, seed, is_new: false };
                     device.check_household(member).map(|()| Step::Root(Door(Page::NewPin(claim, None))))
                 }
-                (None, None) if device.profile.residents.is_empty() => {
+                (Errand::Recover, None) if device.profile.residents.is_empty() => {
                     Ok(Step::Root(Door(Page::Unknown(read))))
                 }
-                (None, None) => Err("This handset knows no member with those words.".into()),
+                (_, None) => Err("This handset knows no member with those words. If you joined lately, have the steward load today's exchange file.".into()),
             }
         })
 }
@@ -145,20 +162,37 @@ fn unknown(words: Words) -> Form {
         .choice("I have my number", move |device, _| device.apply(&words, None).map(|()| Step::Root(Door(Page::Number))))
 }
 
-fn waiting(applicant: &Applicant) -> Form {
-    let form = match applicant.number {
-        Some(number) => Form::new("Joining").tone(Tone::Waiting).live().line(format!(
-            "Asking the relays for member {}. That takes some minutes, within their reach.\n",
-            number.0
-        )),
-        None => Form::new("Joining")
-            .line("The steward scans your code, and then tells you your member's number.\n"),
+fn waiting(applicant: Applicant) -> Form {
+    let asking = |words| {
+        Form::new("Asking the relays")
+            .tone(Tone::Waiting)
+            .live()
+            .line(format!("{words} That takes some minutes, within their reach.\n"))
     };
-    let form = applicant
-        .link
-        .iter()
-        .fold(form, |form, link| form.open("Show my code", Door(Page::Code(link.clone()))));
-    form.open("Type my number", Door(Page::Number)).open("Start again", Door(Page::Abandon))
+    let form = match (&applicant.plea, applicant.number) {
+        (Plea::Move(..), Some(_)) => asking("Has your account been moved?".into()),
+        (_, Some(number)) => asking(format!("Are you member {}?", number.0)),
+        (Plea::Move(..), None) => Form::new("Shut the thief out")
+            .line("Have the steward freeze your key, and then move your account with your code.\n"),
+        (Plea::Admit(_), None) => Form::new("Joining")
+            .line("The steward scans your code, and then tells you your member's number.\n"),
+        (Plea::Nothing, None) => Form::new("Joining").line("Ask the steward for your member's number.\n"),
+    };
+    let form = match applicant.plea.clone() {
+        Plea::Admit(code) => {
+            form.open("Show my code", Door(Page::Code(code))).open("Type my number", Door(Page::Number))
+        }
+        Plea::Nothing => form.open("Type my number", Door(Page::Number)),
+        Plea::Move(code, member) => form.open("Show my code", Door(Page::Code(code))).choice(
+            "The steward has moved it",
+            move |device, _| {
+                device
+                    .set_applicant(Some(Applicant { number: Some(member), ..applicant }))
+                    .map(|()| Step::Stay)
+            },
+        ),
+    };
+    form.open("Start again", Door(Page::Abandon))
 }
 
 fn number(applicant: Applicant) -> Form {

@@ -26,6 +26,7 @@ pub enum Page {
     Warnings,
     Notices,
     More,
+    Erase,
 }
 
 impl Page {
@@ -34,6 +35,7 @@ impl Page {
             Self::Pick(title, next) => pick(device, own, title, next, typed),
             Self::Warnings => warnings(device, own),
             Self::Notices => notices(device),
+            Self::Erase => erase(device),
             Self::More => more(device, own),
         }
     }
@@ -161,5 +163,20 @@ fn more(device: &Device, own: MemberId) -> Option<Form> {
         })
         .open("Change my PIN", Any::Door(door::Page::NewPin(claim, None)))
         .open("Enter a housemate's or new words", door::Page::RECOVER);
-    Some(form.open("Delete old texts", Any::Texts(texts::Page::Prune)))
+    Some(
+        form.open("Delete old texts", Any::Texts(texts::Page::Prune))
+            .open("Erase this handset", Any::Home(Page::Erase)),
+    )
+}
+
+fn erase(device: &Device) -> Option<Form> {
+    let form = Form::new("Erase this handset")
+        .tone(Tone::Bad)
+        .line("All of the household's keys and texts go. Each member's 24 words bring back their account, but no texts.")
+        .when(!device.handset()?.is_settled(), |form| form.styled(Style::Warning, "A payment or a text is still on its way."))
+        .line("Type ERASE to go on:");
+    Some(form.field(Field::Text(5)).submit(|device, typed| {
+        typed.eq_ignore_ascii_case("erase").then_some(()).ok_or("Nothing was erased.")?;
+        device.erase().map(|()| Step::Session(None))
+    }))
 }

@@ -2,7 +2,7 @@
 
 use harrow_base::Duration;
 use harrow_charter::keys::Application;
-use harrow_charter::stewardship::{Change, Slip};
+use harrow_charter::stewardship::{Change, Move, Slip};
 use harrow_charter::{Amount, MemberId};
 use harrow_pocket::hand::{Hand, Stuck};
 use harrow_pocket::{Canvas, HEIGHT, Key, View, WIDTH};
@@ -21,14 +21,17 @@ fn scan(view: &View) -> String {
     picture.detect_grids()[0].decode().unwrap().1
 }
 
-fn admit(valley: &mut Valley, name: &str, link: &str) -> MemberId {
-    let (member, _) = valley.steward.charter().vacancies().next().unwrap();
-    let (application, limit) = (Application::from_slip(link).unwrap(), Amount::try_from(5000).unwrap());
-    let change = Change::Admit { member, name: name.into(), limit, application };
+fn amend(valley: &mut Valley, change: Change) {
     valley.run_until(|it| {
         let now = it.now();
         it.steward.handle_task(now, Task::Amend(change.clone())).is_ok()
     });
+}
+
+fn admit(valley: &mut Valley, name: &str, link: &str) -> MemberId {
+    let (member, _) = valley.steward.charter().vacancies().next().unwrap();
+    let (application, limit) = (Application::from_slip(link).unwrap(), Amount::try_from(5000).unwrap());
+    amend(valley, Change::Admit { member, name: name.into(), limit, application });
     valley.run_until(|it| it.stall.charter().is_member(member));
     member
 }
@@ -83,6 +86,53 @@ fn one_who_joined_after_a_spare_was_made_recovers_on_it_by_their_number() -> Res
     valley.enter(&member.0.to_string())?;
     valley.choose_pin(PIN)?;
     valley.wait_for("50.00 left to spend").map(drop)
+}
+
+#[test]
+fn a_member_whose_handset_was_stolen_has_the_account_moved_to_a_new_one() -> Result<(), Stuck> {
+    let mut valley = Valley::with_ada(SECTORS)?;
+    valley.key_in_payment("Bruno", "5", "")?;
+    valley.choose("Pay")?;
+    valley.wait_for("[Paid]")?;
+
+    valley.bench.borrow_mut().chip = Chip::new(SECTORS);
+    valley.restart();
+    valley.choose("stolen")?;
+    valley.enter_words(&valley.words_of("Ada"))?;
+    let proof = Move::from_slip(&scan(&valley.choose("Show my code")?)).unwrap();
+    valley.press(Key::Enter)?;
+    valley.run_for(Duration::from_secs(2 * 3600));
+    amend(&mut valley, Change::Move(proof));
+    valley.run_until(|it| it.steward.charter().edition() == 1);
+    valley.choose("has moved it")?;
+    valley.choose_pin(PIN)?;
+    valley.wait_for("-5.00 Harrow 195.00 left to spend")?;
+    valley.key_in_payment("Bruno", "1", "")?;
+    valley.choose("Pay")?;
+    valley.wait_for("[Paid]")?;
+    assert_eq!(valley.stall.balance(valley.member("Bruno")), Some(600));
+    Ok(())
+}
+
+#[test]
+fn an_erased_handset_keeps_no_key_or_text_and_serves_another_household() -> Result<(), Stuck> {
+    let mut valley = Valley::with_ada(SECTORS)?;
+    valley.write_text("Bruno", "A secret")?;
+    let (seed, chip) = (valley.scenario.member_seed(valley.member("Ada")), valley.chip());
+    let holds = |wanted: &[u8]| chip.0.borrow().bytes.windows(wanted.len()).any(|it| it == wanted);
+    valley.go_home()?;
+    valley.choose("More")?;
+    assert_shows(&valley.choose("Erase")?, "still on its way");
+    assert_shows(&valley.press(Key::Enter)?, "Nothing was erased");
+    assert!(holds(&seed) && holds(b"A secret"));
+    assert_shows(&valley.enter("erase")?, "no account yet");
+    assert!(!holds(&seed) && !holds(b"A secret"));
+
+    valley.restart();
+    valley.choose("I have my recovery words")?;
+    valley.enter_words(&valley.words_of("Жанна"))?;
+    valley.choose_pin(PIN)?;
+    valley.wait_for("[Жанна] 0.00 Harrow 200.00 left to spend").map(drop)
 }
 
 #[test]

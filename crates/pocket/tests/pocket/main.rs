@@ -1,5 +1,6 @@
 mod chip;
 mod joining;
+mod routine;
 mod screens;
 mod store;
 mod troubles;

@@ -136,6 +136,19 @@ fn a_damaged_flash_is_owned_up_to_and_the_balance_comes_back() -> Result<(), Stu
 }
 
 #[test]
+fn a_fortnight_of_daily_use_fills_and_wears_the_flash_at_a_rate_that_lasts_a_year() -> Result<(), Stuck> {
+    const DAYS: usize = 14;
+    let mut valley = Valley::with_ada(2816)?;
+    (0..DAYS).try_for_each(|day| crate::routine::live_a_day(&mut valley, day))?;
+    valley.enter(PIN)?;
+    let more = valley.choose("More")?.to_string();
+    let percent: usize = more.split("% full").next().unwrap().rsplit(' ').next().unwrap().parse().unwrap();
+    assert!(percent > 0 && (percent + 1) * 365 / DAYS < 100, "{more}");
+    assert!(valley.chip().0.borrow().erasures.iter().sum::<u32>() < 10 * DAYS as u32);
+    Ok(())
+}
+
+#[test]
 fn a_flash_that_was_put_back_pays_nothing_twice() -> Result<(), Stuck> {
     let mut valley = Valley::with_ada(256)?;
     valley.key_in_payment("Bruno", "5", "")?;
@@ -169,13 +182,15 @@ fn a_clock_that_has_lost_its_date_is_set_by_radio() -> Result<(), Stuck> {
 }
 
 #[test]
-fn rows_of_another_format_are_left_as_they_are() {
-    let (valley, mut writes) = (Valley::new(32), Writes::default());
-    Table::new(0xf0).put(&mut writes, &(), &(ROWS_FORMAT + 1));
-    Store::open(Box::new(valley.chip())).unwrap().save(writes).unwrap();
-    let before = valley.chip().writes();
-    assert_eq!(valley.start().err(), Some(Unfit::Format(ROWS_FORMAT + 1)));
-    assert_eq!(valley.chip().writes(), before);
+fn rows_of_another_format_or_exchange_are_left_as_they_are() {
+    for (format, why) in [(ROWS_FORMAT + 1, Unfit::Format(ROWS_FORMAT + 1)), (ROWS_FORMAT, Unfit::Foreign)] {
+        let (valley, mut writes) = (Valley::new(32), Writes::default());
+        Table::new(0xf0).put(&mut writes, &(), &(format, [7_u8; 16]));
+        Store::open(Box::new(valley.chip())).unwrap().save(writes).unwrap();
+        let before = valley.chip().writes();
+        assert_eq!(valley.start().err(), Some(why));
+        assert_eq!(valley.chip().writes(), before);
+    }
 }
 
 #[test]
