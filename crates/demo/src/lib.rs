@@ -18,7 +18,7 @@ use harrow_scenario::Scenario;
 use tokio::net::TcpListener;
 use tokio::task::spawn_blocking;
 
-use crate::pocket::Pocket;
+use crate::pocket::{Plug, Pocket};
 
 pub struct Options {
     /// 0 for any that is free.
@@ -80,6 +80,7 @@ impl Demo {
     /// Has a newcomer use the pocket handset, and says what its screen showed.
     pub async fn check_pocket(self, pictures: Option<PathBuf>) -> Result<()> {
         let pocket = self.pocket.context("the demo has no pocket handset")?;
+        let _plug = Plug(pocket.clone());
         tokio::select! {
             checked = spawn_blocking(move || pocket::check(&pocket, pictures.as_deref())) => checked?,
             death = self.live.death() => Err(death),
@@ -89,6 +90,7 @@ impl Demo {
     /// Returns only if something has failed.
     pub async fn run(self) -> Result<()> {
         let mut routes = controls::routes(self.live.clone(), self.pocket.as_ref().map(|it| it.node()));
+        let _plug = self.pocket.clone().map(Plug);
         if let Some(pocket) = self.pocket {
             routes = routes.merge(pocket::routes(pocket.clone()));
             spawn_blocking(move || pocket.recover()).await??;

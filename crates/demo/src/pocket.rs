@@ -122,6 +122,15 @@ impl Pocket {
     }
 }
 
+/// Dropping it cuts the handset's power, and so ends any thread that works its keys.
+pub struct Plug(pub Arc<Pocket>);
+
+impl Drop for Plug {
+    fn drop(&mut self) {
+        hold(&self.0.emulator).take();
+    }
+}
+
 struct Fingers<'a> {
     pocket: &'a Pocket,
     deadline: Instant,

@@ -329,7 +329,8 @@ impl Device {
 
     /// For while the screen is off.
     pub fn tidy(&mut self) {
-        if self.owed == Owed::Nothing && self.handset().is_none_or(Node::is_settled) {
+        if self.store.is_untidy() && self.owed == Owed::Nothing && self.handset().is_none_or(Node::is_settled)
+        {
             self.store.tidy();
         }
     }

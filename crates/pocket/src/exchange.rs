@@ -9,7 +9,7 @@ use harrow_base::{Illegal, Plan};
 use harrow_charter::Charter;
 use harrow_node::Atlas;
 
-/// What a board sets aside for it. That is enough for some 6,500 members.
+/// What a board sets aside for it. An exchange of 4,000 members takes under two thirds of it.
 pub const EXCHANGE_BYTES_MAX: usize = 2 << 20;
 const MAGIC: &[u8] = b"harrow pocket\0\0\0";
 

@@ -122,13 +122,15 @@ impl Store {
         self.log.scrub()
     }
 
-    /// For an idle moment. It makes a checkpoint if one will soon be needed, since that stops the handset for some seconds.
-    pub fn tidy(&mut self) {
+    /// Whether a checkpoint will soon be needed. It stops the handset for some seconds, so it is best made while that is idle.
+    pub fn is_untidy(&self) -> bool {
         let soon = self.reserve(self.bytes) + self.log.good_sectors() / SPARE_PARTS;
-        if self.health == Health::Frayed || self.log.free_sectors() < soon && self.bytes <= self.capacity() {
-            // A failure is kept.
-            let _ = self.attempt(Self::checkpoint);
-        }
+        self.health == Health::Frayed || self.log.free_sectors() < soon && self.bytes <= self.capacity()
+    }
+
+    /// A failure is kept.
+    pub fn tidy(&mut self) {
+        let _ = self.attempt(Self::checkpoint);
     }
 
     /// The sectors that must stay free for a checkpoint.

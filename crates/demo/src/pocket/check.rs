@@ -93,7 +93,6 @@ impl Day<'_> {
         })?;
         self.hand.press(Key::Enter)?;
         self.hand.enter(&member.to_string())?;
-        self.stop_at("Choose a PIN", "pin")?;
         self.hand.choose_pin(PIN)?;
         self.hand.wait_for("[Nell] 0.00").map(drop).map_err(Into::into)
     }

@@ -49,7 +49,7 @@ export function pocket(member, scan) {
   const screen = h("canvas", { width: 320, height: 240, tabindex: 0, role: "img", onkeydown, onclick: () => touch({ key: "wake" }) });
   const power = button("Cut its power", () => touch({ power: !face.on }));
   const scanning = button("The steward scans its code", () => scan(face.link));
-  const pin = h("strong");
+  const [pin, slip] = [h("strong"), h("code")];
 
   async function look() {
     const now = await get("/v1/pocket");
@@ -60,7 +60,10 @@ export function pocket(member, scan) {
     // A browser makes no sound until the page has been touched.
     if (now.tunes > face.tunes && touches !== untouched) buzz(now.notes);
     face = now;
-    [power.textContent, scanning.disabled, pin.textContent] = [face.on ? "Cut its power" : "Switch it on", !face.link, face.pin];
+    // The steward pastes a move’s code, since it is no link.
+    const isLink = face.link?.startsWith("https:");
+    slip.textContent = isLink ? "" : face.link;
+    [power.textContent, scanning.disabled, pin.textContent] = [face.on ? "Cut its power" : "Switch it on", !isLink, face.pin];
   }
   const keepLooking = () => void look().catch(() => {}).finally(() => setTimeout(keepLooking, LOOK_MS));
   keepLooking();
@@ -71,5 +74,6 @@ export function pocket(member, scan) {
     h("div.keys", {}, Object.values(CONTROLS).map(([label, key]) => keyButton(label, key))),
     LETTERS.map((row) => h("div.keys", {}, [...row].map((char) => keyButton(char.trim() || "Space", { char })))),
     h("div.keys", {}, power, button("Make it blank", () => touch("wipe")), scanning),
+    slip,
     h("details", {}, h("summary", {}, "Recovery words"), h("code", {}, member.words))));
 }

@@ -33,6 +33,8 @@ struct Head {
 pub struct Log {
     flash: Box<dyn Flash>,
     uses: Vec<Use>,
+    /// How many sectors have each use. The device asks after every frame.
+    counts: [usize; 4],
     head: Option<Head>,
     /// The highest that any sector has had, and where that sector is.
     last: (u32, usize),
@@ -54,7 +56,13 @@ impl Log {
             headers.extend(header.map(|header| (header.number, (sector, header, is_frayed))));
         }
         let last = headers.last_key_value().map_or((0, 0), |(&number, it)| (number, it.0));
-        let mut log = Self { uses: vec![Use::Free; flash.sectors()], flash, head: None, last };
+        let mut log = Self {
+            uses: vec![Use::Free; flash.sectors()],
+            counts: [flash.sectors(), 0, 0, 0],
+            flash,
+            head: None,
+            last,
+        };
 
         let (mut chain, mut health, mut end) = (Vec::new(), Health::Sound, None);
         // The newest sector is missed by no other. Its records still say which number it had.
@@ -67,7 +75,7 @@ impl Log {
         }
         let mut next = headers.values().rev().find(|it| !it.1.is_checkpoint).copied();
         while let Some((sector, header, is_frayed)) = next {
-            log.uses[sector] = Use::Chained;
+            log.put(sector, Use::Chained);
             chain.push((sector, header, end.replace(header.previous_end)));
             next = headers.get(&header.previous).copied().filter(|_| header.previous < header.number);
             if header.previous != 0 && next.is_none() {
@@ -127,15 +135,20 @@ impl Log {
     }
 
     pub fn free_sectors(&self) -> usize {
-        self.uses.iter().filter(|&&it| it == Use::Free).count()
+        self.counts[Use::Free as usize]
     }
 
     pub fn good_sectors(&self) -> usize {
-        self.uses.iter().filter(|&&it| it != Use::Worn).count()
+        self.uses.len() - self.counts[Use::Worn as usize]
     }
 
     pub fn is_worn(&self) -> bool {
-        self.uses.contains(&Use::Worn)
+        self.counts[Use::Worn as usize] > 0
+    }
+
+    fn put(&mut self, sector: usize, to: Use) {
+        self.counts[core::mem::replace(&mut self.uses[sector], to) as usize] -= 1;
+        self.counts[to as usize] += 1;
     }
 
     pub fn append(&mut self, transaction: &[u8]) -> Result<(), StoreError> {
@@ -149,8 +162,12 @@ impl Log {
             self.write(&transaction, Use::Drafted)?;
         }
         let head = self.open_sector(Use::Chained)?;
-        for (sector, it) in self.uses.iter_mut().enumerate().filter(|(_, it)| **it != Use::Worn) {
-            *it = if *it == Use::Drafted || sector == head.sector { Use::Chained } else { Use::Free };
+        for sector in (0..self.uses.len()).filter(|&it| it != head.sector) {
+            match self.uses[sector] {
+                Use::Drafted => self.put(sector, Use::Chained),
+                Use::Chained => self.put(sector, Use::Free),
+                Use::Free | Use::Worn => {}
+            }
         }
         Ok(())
     }
@@ -199,11 +216,11 @@ impl Log {
             self.last = (number, sector);
             let header = Header { number, is_checkpoint: purpose == Use::Drafted, previous, previous_end };
             if self.erase(sector) && self.program(sector, 0, &header.emit()) {
-                self.uses[sector] = purpose;
+                self.put(sector, purpose);
                 return Ok(*self.head.insert(Head { sector, number, end: HEADER_BYTES, is_open: true }));
             }
             tracing::warn!(sector, "a sector of flash is worn out");
-            self.uses[sector] = Use::Worn;
+            self.put(sector, Use::Worn);
         }
     }
 

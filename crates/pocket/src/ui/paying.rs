@@ -133,7 +133,7 @@ fn verdict(payment: &Payment) -> (Tone, &'static str) {
         (State::Pending, _) => (Tone::Waiting, "Pending, not paid yet"),
         (State::Completed, _) => (Tone::Good, "Paid"),
         (State::Refused, _) => (Tone::Bad, "Refused, not paid"),
-        (State::Released, _) => (Tone::Plain, "Released, not paid"),
+        (State::Released, _) => (Tone::Plain, "Cancelled, not paid"),
         (State::Lapsed, _) => (Tone::Plain, "Too old to trace"),
         (State::Unreceipted, _) => (Tone::Plain, "Paid, not confirmed"),
     }

@@ -143,7 +143,9 @@ fn a_spoilt_byte_anywhere_loses_nothing() {
         assert_eq!(*store.rows(), rows, "{offset}");
         assert_ne!(store.health(), Health::Damaged, "{offset}");
         frayed += usize::from(store.health() == Health::Frayed);
-        store.tidy();
+        if store.is_untidy() {
+            store.tidy();
+        }
         assert_eq!(open(&spoilt).health(), Health::Sound, "{offset}");
     }
     assert!(frayed > 1000);

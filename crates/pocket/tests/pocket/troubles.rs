@@ -149,6 +149,22 @@ fn a_fortnight_of_daily_use_fills_and_wears_the_flash_at_a_rate_that_lasts_a_yea
 }
 
 #[test]
+fn a_restart_costs_no_wait_for_airtime_if_the_mark_was_kept() -> Result<(), Stuck> {
+    for is_kept in [true, false] {
+        let mut valley = Valley::with_ada(256)?;
+        valley.run_for(Duration::from_secs(2 * 3600));
+        valley.bench.borrow_mut().mark.take_if(|_| !is_kept);
+        valley.restart();
+        let sent = valley.bench.borrow().frames_sent;
+        valley.enter(PIN)?;
+        valley.write_text("Bruno", "Hi")?;
+        valley.run_for(Duration::from_secs(5));
+        assert_eq!(valley.bench.borrow().frames_sent > sent, is_kept);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_flash_that_was_put_back_pays_nothing_twice() -> Result<(), Stuck> {
     let mut valley = Valley::with_ada(256)?;
     valley.key_in_payment("Bruno", "5", "")?;
