@@ -4,6 +4,7 @@
 //! all before it in its chain are for cheese, since no other can be part of a certificate. This puts every request,
 //! in every order, to one real [`Witness`], which starts afresh from its disk each time. At each number, its votes
 //! that count must be those of one ordinary lock, and its reports must show exactly that lock.
+//! Only a vote for the very order whose certificate it has been shown is outside the lock, since it decides nothing.
 //! The middle order for eggs is marked. It and the ballots are put forward both with a clearance and without.
 
 #[allow(dead_code)]
@@ -183,6 +184,10 @@ impl State {
         for (place, order) in batch.orders.iter().enumerate() {
             let is_weighed = phase == Phase::Vote || batch.needs_clearance(place);
             if !is_weighed || !tally.backers(place).contains(0) || !counts(batch, place) {
+                continue;
+            }
+            let is_certified = self.shown.contains(&order.seq) && *order == self::order(order.seq, CHEESE);
+            if is_certified && batch.round == 0 {
                 continue;
             }
             let lock = self.locks.entry(order.seq).or_default();

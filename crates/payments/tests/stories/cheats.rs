@@ -187,12 +187,11 @@ fn a_vote_in_a_chain_locks_its_number_once_the_one_before_is_settled() {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(ANN));
     let first = order(ANN, 0, BEN, 1);
-    exchange
-        .lose(|_, _, message| matches!(message, Message::Tour { step, .. } if step.tally.votes.len() >= 4));
     let submission = chain(&exchange, &[first, order(ANN, 1, BEN, 100)]);
+    let batch = submission.batch.reference();
+    exchange.lose(move |_, _, it| matches!(it, Message::Tour { step, .. } if step.batch == batch && step.tally.votes.len() >= 4));
     exchange.say(handset(ANN), exchange.witnesses(ANN)[0], Message::Submit { submission });
     exchange.wait_s(30);
-    exchange.heal();
     submit_everywhere(&mut exchange, first, ANN);
     submit_everywhere(&mut exchange, order(ANN, 1, CAT, 100), ANN);
     assert_eq!((exchange.audit().balances[&BEN], exchange.audit().balances[&CAT]), (1, 0));

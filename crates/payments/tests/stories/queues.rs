@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use harrow_charter::{Address, MemberId};
+use harrow_ledger::papers::Order;
 use harrow_payments::message::{Message, Queue};
 
+use crate::cheats::{chain, order};
 use crate::exchange::*;
 use crate::late_payments::{be_at_home, large_market, trade_for};
 use crate::market::{STRANGER, announce, are_completed, market, pay_in_turn};
@@ -60,4 +62,30 @@ fn a_late_certificate_is_shown_at_the_stall_for_as_long_as_the_market_is_on() {
         .iter()
         .find(|(from, _, it)| *from == handset(ANN) && matches!(it, Message::Show { .. }));
     assert!(matches!(shown, Some((_, Address::HandsetAt { .. }, _))), "{shown:?}");
+}
+
+/// Ann's first order is certified. So much later comes a chain that begins with this one. Returns what she has then paid.
+fn paid_after_chain(first: Order, pause_s: u64) -> i128 {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    let ward = Address::Ward(exchange.charter.member(ANN).ward);
+    for orders in [&[order(ANN, 0, BEN, 1)][..], &[first, order(ANN, 1, BEN, 10)]] {
+        let submission = chain(&exchange, orders);
+        exchange.say(STRANGER, ward, Message::Submit { submission });
+        exchange.wait_s(pause_s);
+    }
+    let audit = exchange.audit();
+    assert_eq!(audit.findings, Vec::<String>::new());
+    -audit.balances[&ANN]
+}
+
+#[test]
+fn a_chain_goes_ahead_if_its_first_order_has_just_been_certified_in_another_batch() {
+    assert_eq!(paid_after_chain(order(ANN, 0, BEN, 1), 60), 11);
+}
+
+#[test]
+fn but_not_if_another_order_took_that_number_or_a_new_certificate_would_misdate_it() {
+    assert_eq!(paid_after_chain(order(ANN, 0, BEN, 2), 60), 1);
+    assert_eq!(paid_after_chain(order(ANN, 0, BEN, 1), 3600), 1);
 }

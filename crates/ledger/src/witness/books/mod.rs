@@ -11,6 +11,7 @@ mod retention;
 use alloc::collections::BTreeMap;
 use core::ops::Bound;
 
+use harrow_base::Duration;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{Amount, Charter, MemberId, WardId};
 
@@ -48,6 +49,9 @@ pub struct Books {
 }
 
 impl Books {
+    /// As long as an aggregator sees to a batch.
+    const TWINS_APART_MAX: Duration = Duration::from_secs(1800);
+
     pub(crate) fn load(ward: WardId, disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
         let mut closed: BTreeMap<_, _> = CLOSED.load(disk)?;
         if !closed.values().all(|it| it.totals().are_listed(charter)) {
@@ -178,6 +182,13 @@ impl Books {
             .get(&(payer, seq))
             .map(|(order, key)| (*order, key.stamp))
             .or_else(|| self.archived(payer, seq))
+    }
+
+    /// Whether this very order has a certificate that is stamped about then. Another says nothing new, not even of its date.
+    pub fn is_certified_about(&self, order: &Order, stamp: Stamp) -> bool {
+        self.settled.get(&(order.payer, order.seq)).is_some_and(|(settled, key)| {
+            settled == order && key.stamp.time().abs_diff(stamp.time()) <= Self::TWINS_APART_MAX
+        })
     }
 
     /// Whether the log shows how this number ended.

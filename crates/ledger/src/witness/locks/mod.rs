@@ -189,6 +189,10 @@ impl Locks {
         let reference = self.key_for(&paper);
         let mut objections = Objections::new();
         for (place, order) in (0..).zip(&batch.orders).filter(|(_, order): &(u8, _)| !order.is_claim()) {
+            // It was handed to two aggregators. That takes no lock, and the orders that are chained to it can go ahead.
+            if !batch.has_two_phases() && books.is_certified_about(order, batch.stamp) {
+                continue;
+            }
             let (next, round) = (books.account(order.payer).next, batch.round_of(order));
             let before = batch
                 .before(place.into())
