@@ -10,9 +10,6 @@ use crate::turn::Turn;
 
 /// Between two roll calls. A payer in the room is deaf to nothing, and can wait.
 pub const CALL_GAP: Duration = Duration::from_secs(8);
-/// In the last of its headway a clerk leaves with the next offer, and that payer is the clerk. A room that is without
-/// one wastes about five offers.
-pub const LAST_CALL: Duration = Duration::from_secs(20);
 pub const ASSURANCE_GAP: Duration = Duration::from_secs(60);
 
 /// The least time between two batches, and how much more for each step of the relays' strain. On a single channel a

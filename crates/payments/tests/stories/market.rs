@@ -349,7 +349,7 @@ fn a_clerk_gives_up_its_batch_when_the_date_has_gone_back() {
 }
 
 #[test]
-fn a_second_payment_is_chained_on_only_while_the_first_ones_batch_is_unlikely_to_have_filled() {
+fn a_second_payment_is_chained_on_while_the_first_ones_batch_is_open_even_in_a_rush() {
     let longest_offer = |full_batches| {
         let mut exchange = market(0.0);
         (0..full_batches).for_each(|more| announce(&mut exchange, ANN, 30 + more));
@@ -363,7 +363,7 @@ fn a_second_payment_is_chained_on_only_while_the_first_ones_batch_is_unlikely_to
         });
         offers.max()
     };
-    assert_eq!([1, 12].map(longest_offer), [Some(2), Some(1)]);
+    assert_eq!([1, 12].map(longest_offer), [Some(2), Some(2)]);
 }
 
 /// Ann's order is offered again with a second chained on, too late for its batch.

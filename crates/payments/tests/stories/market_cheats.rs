@@ -80,9 +80,10 @@ fn absurd_offers_do_not_make_a_batch_too_long_for_the_ward() {
 }
 
 #[test]
-fn no_chain_takes_a_batch_over_one_frame() {
+fn no_chain_takes_a_batch_over_the_one_frame_that_its_aggregator_can_afford() {
     for singles in 0..4 {
         let (mut exchange, request) = with_a_clerk();
+        exchange.reserve = harrow_base::Duration::from_secs(4);
         let room = Address::Room(exchange.charter.member(ANN).ward);
         for neighbour in 1..=16 {
             let (payer, orders) = (MemberId(VENDOR.0 + neighbour), if neighbour <= singles { 1 } else { 4 });

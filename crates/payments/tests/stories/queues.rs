@@ -2,22 +2,62 @@
 
 use std::collections::BTreeSet;
 
+use harrow_base::Duration;
+use harrow_base::bits::Reader;
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::Order;
+use harrow_ledger::papers::{Batch, Order, Submission, Wire};
 use harrow_payments::message::{Message, Queue};
+use harrow_payments::parts::Assembly;
 
 use crate::cheats::{chain, order};
 use crate::exchange::*;
 use crate::late_payments::{be_at_home, large_market, trade_for};
-use crate::market::{STRANGER, announce, are_completed, market, pay_in_turn};
+use crate::market::{STRANGER, announce, are_completed, market, market_of, pay_in_turn};
+
+/// The batch of each `Submit`, and of each set of parts.
+pub fn batches_sent(exchange: &Exchange) -> Vec<Batch> {
+    let mut parts = Assembly::<64>::default();
+    let read = |bytes: &[u8]| Submission::parse(&mut Reader::new(bytes), &exchange.charter).ok();
+    let said = exchange.said.iter().filter(|(from, ..)| from.handset().is_some());
+    let submissions = said.filter_map(|(.., it)| match it {
+        Message::Submit { submission } => Some(submission.clone()),
+        Message::Part { part, .. } => parts.add(part, read),
+        _ => None,
+    });
+    submissions.map(|it| it.batch).collect()
+}
 
 /// How many different batches have held the payer's order at this number.
 pub fn batches_with(exchange: &Exchange, payer: MemberId, seq: u32) -> usize {
-    let batches = exchange.said.iter().filter_map(|(.., it)| match it {
-        Message::Submit { submission } => Some(&submission.batch),
-        _ => None,
-    });
-    BTreeSet::from_iter(batches.filter(|it| it.order_of(payer, seq).is_some()).map(|it| it.reference())).len()
+    let batches = batches_sent(exchange).into_iter().filter(|it| it.order_of(payer, seq).is_some());
+    BTreeSet::from_iter(batches.map(|it| it.reference())).len()
+}
+
+/// So many neighbours offer Ann an order each, this far apart. Returns the length of each batch that then leaves.
+fn gathered(payers: u32, apart_ms: u64, reserve_s: u64) -> Vec<usize> {
+    let mut exchange = market_of(payers, 0.0);
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_until_said(|it| matches!(it, Message::Roll { .. }));
+    exchange.reserve = Duration::from_secs(reserve_s);
+    let room = Address::Room(exchange.charter.member(ANN).ward);
+    for payer in (1..=payers).map(|neighbour| MemberId(VENDOR.0 + neighbour)) {
+        let order =
+            order(payer, 0, VENDOR, 1001 + u64::from(payer.0)).sign(&secret(payer), &exchange.charter);
+        let offer = Message::Offer { order, is_reluctant: false, is_addendum: false, can_wait_s: u8::MAX };
+        exchange.say(STRANGER, room, offer);
+        exchange.now += Duration::from_millis(apart_ms);
+        exchange.wait_s(0);
+    }
+    exchange.wait_s(300);
+    batches_sent(&exchange).iter().map(|it| it.orders.len()).collect()
+}
+
+#[test]
+fn a_batch_grows_past_a_frame_only_if_orders_come_fast_and_its_aggregator_has_the_airtime() {
+    assert_eq!(gathered(100, 200, 14), [101]);
+    for lengths in [gathered(100, 900, 14), gathered(100, 200, 3)] {
+        assert!(matches!(lengths[..], [20..60]), "{lengths:?}");
+    }
 }
 
 #[test]
@@ -39,7 +79,7 @@ fn a_payer_who_no_longer_hears_the_aggregator_waits_for_the_queue_to_reach_the_o
 fn a_longer_chain_that_misses_its_batch_goes_in_no_other() {
     let mut exchange = market(0.0);
     announce(&mut exchange, ANN, 8);
-    let mut requests = pay_in_turn(&mut exchange, &[BEN, ANN], 2);
+    let mut requests = pay_in_turn(&mut exchange, &[BEN, ANN], 5);
     exchange.lose(|_, _, it| matches!(it, Message::Offer { order, .. } if order.chain().len() > 1));
     requests.push(exchange.pay(ANN, VENDOR, 100));
     trade_for(&mut exchange, 600);

@@ -765,7 +765,7 @@ fn a_large_village_that_starts_at_once_claims_a_few_batches_at_a_time() {
     let claims = Vec::from_iter((0..14).map(|_| {
         exchange.said.clear();
         exchange.wait_s(300);
-        batches(&exchange).concat().len()
+        crate::queues::batches_sent(&exchange).iter().map(|it| it.orders.len()).sum::<usize>()
     }));
     assert!(claims.iter().sum::<usize>() >= members.len() && claims.iter().all(|&it| it <= 40), "{claims:?}");
 }
