@@ -13,7 +13,7 @@ use harrow_charter::{Address, MemberId, Urgency};
 use harrow_ledger::wallet::Counted;
 
 use super::links::Links;
-use super::{narrow, reading};
+use super::reading;
 use crate::message::{Message, Paid};
 use crate::papers::Batch;
 use crate::parameters::deliveries::URGENT_FOR;
@@ -93,7 +93,7 @@ impl Receipts {
     /// For the order at this place of a batch whose certificate has just been called out.
     pub fn read_out(&mut self, turn: &Turn, order: Counted, batch: &Batch, place: usize, is_rush: bool) {
         // A narrow band has no rooms.
-        if narrow::is_throng(turn) {
+        if turn.is_in_narrow_crowd() {
             return self.list(turn.now, order, BULLETINS - 1);
         }
         // Half of a rush's payers miss their reading, so the first who asks is answered for all.
@@ -149,7 +149,7 @@ impl Receipts {
     fn take_bulletin(&mut self, turn: &mut Turn) -> Vec<Counted> {
         let gap = AMPLE_RESERVE.saturating_sub(turn.carrier.reserve()) * GAP_PER_SHORTFALL;
         self.next_bulletin_at =
-            turn.after_about(gap.max(if narrow::is_throng(turn) { NARROW_GAP } else { Duration::ZERO }));
+            turn.after_about(gap.max(if turn.is_in_narrow_crowd() { NARROW_GAP } else { Duration::ZERO }));
         self.bulletin
             .retain(|_, it| it.prompts > 0 || it.bulletins > 0 && turn.now.since(it.since.0) < BULLETIN_LIFE);
         let mut listed = Vec::from_iter(&mut self.bulletin);

@@ -3,9 +3,11 @@
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, Urgency};
 use harrow_ledger::wallet::{Need, Step};
+use rand::Rng;
 
 use super::gaps::show_last;
 use super::{Hearing, Purse};
+use crate::parameters::pacing::HOLD_OFF;
 use crate::turn::Turn;
 use crate::wallet::Heard;
 use crate::wallet::attempt::{Attempt, Try, is_walking};
@@ -43,7 +45,11 @@ impl Purse {
         let is_walking = is_walking(&self.payer);
         let gathers_until = self.admission.gathers_until(turn, &self.payer, bustle);
         let may_rest = self.claims.is_unhurried(turn, &self.payer, bustle);
-        let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until)));
+        let is_new = self.payer.payments().first_in_line().is_some_and(|(_, it)| it.keyed_at == turn.now);
+        let attempt = self.attempt.get_or_insert_with(|| {
+            let share = if is_new && !bustle.is_thronged(turn) { turn.dice.random() } else { 0.0 };
+            Attempt::new((turn.now + HOLD_OFF.mul_f32(share)).max(self.listens_until))
+        });
         let rest = |turn: &mut Turn, has_rested| self.claims.rest(turn, &self.payer, bustle, has_rested);
         if !attempt.is_due(turn, may_rest, rest) {
             return None;
