@@ -47,7 +47,8 @@ impl Purse {
         let may_rest = self.claims.is_unhurried(turn, &self.payer, bustle);
         let is_new = self.payer.payments().first_in_line().is_some_and(|(_, it)| it.keyed_at == turn.now);
         let attempt = self.attempt.get_or_insert_with(|| {
-            let share = if is_new && !bustle.is_thronged(turn) { turn.dice.random() } else { 0.0 };
+            let share =
+                if is_new && bustle.may_meet_burst(turn, self.ward) { turn.dice.random() } else { 0.0 };
             Attempt::new((turn.now + HOLD_OFF.mul_f32(share)).max(self.listens_until))
         });
         let rest = |turn: &mut Turn, has_rested| self.claims.rest(turn, &self.payer, bustle, has_rested);
