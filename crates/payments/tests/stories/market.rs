@@ -259,7 +259,7 @@ fn nearly_dry_relays_slow_only_the_ward_whose_batch_met_them() {
     let usual = after(VENDOR, 14);
     assert_eq!(after(VENDOR, 0).as_secs(), usual.as_secs());
     let waits = [9, 6, 0].map(|in_hand_s| after(BEN, in_hand_s).as_secs());
-    assert!(usual.as_secs() < waits[0] && waits.is_sorted_by(|a, b| a + 15 < *b), "{usual:?}, {waits:?}");
+    assert!(usual.as_secs() < waits[0] && waits.is_sorted_by(|a, b| a * 5 / 4 < *b), "{usual:?}, {waits:?}");
     assert!(waits[0] < 120 && waits[1] < 145 && (2 * waits[0]..240).contains(&waits[2]), "{waits:?}");
 }
 
@@ -295,7 +295,7 @@ fn airtime_that_a_rush_has_spent_lengthens_the_interval_less() {
             cry_spare(exchange, 5);
         })
     };
-    assert!(after(12) + Duration::from_secs(30) < after(1));
+    assert!(after(12) * 3 / 2 < after(1));
 }
 
 /// The vendor's ward has not seen Ann's payment, without which the vendor cannot afford this one.

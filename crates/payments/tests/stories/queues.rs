@@ -129,3 +129,37 @@ fn but_not_if_another_order_took_that_number_or_a_new_certificate_would_misdate_
     assert_eq!(paid_after_chain(order(ANN, 0, BEN, 2), 60), 1);
     assert_eq!(paid_after_chain(order(ANN, 0, BEN, 1), 3600), 1);
 }
+
+/// Ben's batch has Ann's first order, and its seal is held up for so long. She pays again once it has left. Returns how long that
+/// took, and in how many batches each of her orders was.
+fn second_payment_behind(seal_lost_s: u64) -> (u64, [usize; 2]) {
+    let mut exchange = market(0.0);
+    let mut requests = pay_in_turn(&mut exchange, &[BEN, ANN], 5);
+    exchange.lose(|_, to, it| to == handset(BEN) && matches!(it, Message::Seal { .. }));
+    exchange.wait_until_said(|it| matches!(it, Message::Submit { .. }));
+    requests.extend(pay_in_turn(&mut exchange, &[ANN, CAT], 1));
+    let is_paid = |&second: &u64| {
+        if second == seal_lost_s {
+            exchange.heal();
+        }
+        exchange.wait_s(1);
+        exchange.takings(VENDOR).iter().any(|it| (it.payer, it.seq) == (ANN, 1))
+    };
+    let wait = (0..1200).find(is_paid).expect("it is paid");
+    exchange.heal();
+    exchange.wait_s(1200);
+    assert!(are_completed(&exchange, &requests));
+    assert_eq!((exchange.balance(VENDOR), exchange.audit().balances[&VENDOR]), (400, 400));
+    (wait, [0, 1].map(|seq| batches_with(&exchange, ANN, seq)))
+}
+
+#[test]
+fn a_payment_does_not_wait_for_the_certificate_of_the_one_before() {
+    let (wait, batches) = second_payment_behind(600);
+    assert!(wait < 60 && batches == [2, 1], "{wait} s, {batches:?}");
+}
+
+#[test]
+fn nor_is_it_offered_again_when_that_comes() {
+    assert_eq!(second_payment_behind(0).1, [2, 1]);
+}
