@@ -6,12 +6,16 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
+use harrow_base::{Duration, Time};
 use harrow_charter::Amount;
 use serde::{Deserialize, Serialize};
 
 use super::Tick;
 use crate::papers::{Order, SaleNumber, Stamp};
+
+/// Two handsets' dates by radio can differ by this much, so a batch may be stamped before the sale that it pays. No till
+/// forgets a taking and opens a sale again so soon.
+const DATES_APART_MAX: Duration = Duration::from_secs(8);
 
 /// Where a sale came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +85,7 @@ impl SaleOpening {
         }
         let is_foreseeable =
             number.leased().is_some() || is_request && number.is_drawn() && self.origin == Origin::New;
-        let is_newer = |stamp| opened_on.is_some_and(|it| Stamp::at(it) <= stamp);
+        let is_newer = |stamp| opened_on.is_some_and(|it| Stamp::at(it - DATES_APART_MAX) <= stamp);
         tender.recovered_from.filter(|_| is_foreseeable).is_none_or(is_newer).then_some(true)
     }
 
