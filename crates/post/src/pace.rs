@@ -89,10 +89,7 @@ impl Pace {
             Apart::SameHandset => Duration::ZERO,
             Apart::SameVillage => VILLAGE_ACK_HOLD_MAX,
             Apart::Farther => ACK_HOLD_MAX,
-        }).max(self.least())
-    }
-    fn least(self) -> Duration {
-        Duration::from_secs_f32(if self.apart == Apart::Farther { harrow_base::x(2) } else { 0.0 })
+        })
     }
 
     /// How long a missing text may trail the parcel that revealed it before it is reported, and the least time
@@ -110,7 +107,7 @@ impl Pace {
     /// From the last sign of progress, after so many unanswered probes.
     pub fn probe_wait(self, probes: u32) -> Duration {
         (self.timeout.mul_f32(1.0 + self.km / KM_PER_TIMEOUT)
-            * PROBE_TIMEOUTS[(probes as usize).min(PROBE_TIMEOUTS.len() - 1)] + self.least() * 3 / 2)
+            * PROBE_TIMEOUTS[(probes as usize).min(PROBE_TIMEOUTS.len() - 1)])
         .min(TIMEOUT_MAX)
     }
 }

@@ -72,15 +72,9 @@ fn play_on(
     luck: u64,
     folder: &Path,
 ) -> Result<(), Box<dyn Error>> {
-    //PROBE
-    harrow_base::set_x(&format!("0={},{}", luck + 1, std::env::var("L").unwrap().split(' ').nth(luck as usize).unwrap()));
-    //END
     simulation.change_luck(luck);
     while simulation.advance() {}
     let run = simulation.take_stock();
-    //PROBE
-    run.record.write(scenario, &folder.with_file_name(format!("{}{luck}", folder.file_name().unwrap().to_str().unwrap())))?;
-    //END
     let (backlog, stopwatch) = simulation.watcher();
     if backlog.gives_up(run.ended) {
         return Err(format!("luck {luck} had jammed, and was given up at {} s", run.ended.as_secs()).into());

@@ -94,7 +94,7 @@ impl Relay {
             }
             // The next relay takes the piece in any case, and lets go of it if the village has delivered it.
             Hop::Relay { near, .. }
-                if route.sf == Sf7 && !(harrow_base::on(31) && self.is_too_faint(route)) && !(is_market_on && atlas.market_drowns(self.id, near)) =>
+                if route.sf == Sf7 && !(is_market_on && atlas.market_drowns(self.id, near)) =>
             {
                 let may_hear = |link: &Link| {
                     Some(atlas.village(link.to)) == to.village(atlas)

@@ -62,9 +62,6 @@ impl Relay {
         if let Some(channel) = self.channel_needed(route) {
             return channel;
         }
-        if harrow_base::on(29) && matches!(route.hop, Hop::Relay { .. }) && piece.urgency != harrow_charter::Urgency::Payment && self.is_too_faint(route) {
-            return self.core.dice.random_range(trunks);
-        }
         let listening = || self.acks.pressing().filter_map(|owed| Some((owed.tuning?, owed.is_prompt)));
         if let Some((tuning, _)) =
             listening().find(|&(tuning, is_prompt)| is_prompt && self.suits(route, tuning))
@@ -97,11 +94,6 @@ impl Relay {
         }
     }
 
-    pub(super) fn is_too_faint(&self, route: Route) -> bool {
-        let Hop::Relay { near, .. } = route.hop else { return false };
-        self.core.shares.backlog.as_secs_f32() >= harrow_base::x(36) && self.core.atlas.link(self.id, near).is_some_and(|link| link.snr_db < harrow_base::xo(37, 5.0))
-    }
-
     pub(super) fn suits(&self, route: Route, tuning: Tuning) -> bool {
         let atlas = &self.core.atlas;
         let is_clear = |relay| {
@@ -114,7 +106,6 @@ impl Relay {
                 Hop::All if route.channel.is_some() => route.channel == Some(tuning.channel),
                 Hop::Pocket => self.channel_needed(route) == Some(tuning.channel),
                 _ if atlas.channels.is_single() => true,
-                Hop::Relay { .. } if harrow_base::on(30) && tuning.channel == COMMON && route.channel.is_none() && self.is_too_faint(route) => false,
                 Hop::Relay { near, far } => is_clear(near) && far.is_none_or(is_clear),
                 Hop::Any(_) | Hop::All => self.trunks_for(route, false).contains(&tuning.channel),
             }

@@ -33,19 +33,19 @@ impl Sender<'_> {
         if !self.is_relay() || self.atlas.channels.echoes().is_none() {
             return leaps;
         }
-        let has_room = |far: &&Step| 1.0 - far.chances[0].1 > harrow_base::xo(9, GAIN_MIN);
+        let has_room = |far: &&Step| 1.0 - far.chances[0].1 > GAIN_MIN;
         for link in self.atlas.spot_links(self.site) {
             let is_hearer = |far: &&Step| self.atlas.crowds.hearer(link.to, far.relay).is_some();
             let mut hearers = steps.iter().filter(has_room).filter(is_hearer).copied().peekable();
             let sent = hearers.peek().map_or(0.0, |_| self.echo_chance(link));
             for mut far in hearers.take_while(|_| sent > SENT_MIN) {
                 let plain = far.chances[0].1;
-                for (sf, copies) in [(Sf9, 1), (Sf10, 1), (Sf10, 2), (Sf10, 3), (Sf7, 1), (harrow_base::radio::SpreadingFactor::Sf8, 1)].into_iter().take(if harrow_base::on(8) { 6 } else { 3 }) {
+                for (sf, copies) in [(Sf9, 1), (Sf10, 1), (Sf10, 2)] {
                     let echo = Echo { spot: link.to, sf, copies, is_ack: false };
                     let gain = (1.0 - plain) * sent * self.odds().copies(echo, far.relay);
                     far.chances[0] = (Sf7, plain + gain);
-                    let cost_ms = harrow_base::xo(1, ECHO_PRICE) * f32::from(copies) * size * airtime_ms(sf, USUAL_BYTES);
-                    if gain > harrow_base::xo(9, GAIN_MIN) {
+                    let cost_ms = ECHO_PRICE * f32::from(copies) * size * airtime_ms(sf, USUAL_BYTES);
+                    if gain > GAIN_MIN {
                         leaps.push(Leap { echo, far, cost_ms });
                     }
                 }
