@@ -20,6 +20,14 @@ pub mod estimate {
     pub const HALF_LIFE: harrow_base::Duration = harrow_base::Duration::from_secs(6 * 3600);
 }
 
+/// `route/record.rs`
+pub mod record {
+    /// A way that has failed is tried again as this passes. A relay that is short of airtime sends about ten frames in it.
+    pub const MEMORY: harrow_base::Duration = harrow_base::Duration::from_secs(3600);
+    /// Acked frames. What the link's promise is worth beside the record, so that one loss changes no route.
+    pub const PRIOR_FRAMES: f32 = 2.0;
+}
+
 /// `relay/measurements.rs`, `relay/link_state.rs` and `handset/sounding.rs`
 pub mod link_state {
     use harrow_base::Duration;

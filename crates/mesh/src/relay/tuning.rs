@@ -5,13 +5,18 @@ use core::ops::Range;
 use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::radio::{Heard, Tuning};
 use harrow_base::{Duration, Time};
+use harrow_charter::RelayId;
 use rand::Rng;
 
 use super::Relay;
 use super::speak::RIDERS_MAX;
 use crate::channels::COMMON;
+use crate::hop::patience;
 use crate::route::Route;
 use crate::wire::Hop;
+
+/// A link that is this strong survives most of what is said on the common channel.
+const CAPTURING_DB: f32 = 5.0;
 
 /// A relay cannot sense the carrier, but handsets leave a gap after every frame on the common
 /// channel. Where that is crowded, a relay starts its own frame in the gap.
@@ -94,6 +99,13 @@ impl Relay {
         }
     }
 
+    /// On the common channel a hop can share a frame with pieces and acks for handsets, but over a faint link it is lost twice
+    /// as often. That does not pay once there are enough pieces to fill a frame on a trunk.
+    fn spares_common(&self, near: RelayId) -> bool {
+        self.core.shares.backlog >= patience::PROMPT_FRAME
+            && self.core.atlas.link(self.id, near).is_some_and(|link| link.snr_db < CAPTURING_DB)
+    }
+
     pub(super) fn suits(&self, route: Route, tuning: Tuning) -> bool {
         let atlas = &self.core.atlas;
         let is_clear = |relay| {
@@ -106,6 +118,11 @@ impl Relay {
                 Hop::All if route.channel.is_some() => route.channel == Some(tuning.channel),
                 Hop::Pocket => self.channel_needed(route) == Some(tuning.channel),
                 _ if atlas.channels.is_single() => true,
+                Hop::Relay { near, .. }
+                    if tuning.channel == COMMON && route.channel.is_none() && self.spares_common(near) =>
+                {
+                    false
+                }
                 Hop::Relay { near, far } => is_clear(near) && far.is_none_or(is_clear),
                 Hop::Any(_) | Hop::All => self.trunks_for(route, false).contains(&tuning.channel),
             }
