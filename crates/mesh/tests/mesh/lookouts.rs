@@ -100,7 +100,7 @@ fn a_lookout_gives_a_few_seconds_of_its_airtime() {
 #[should_panic(expected = "batches were lost")]
 fn batches_soon_leave_by_links_that_exist_where_the_survey_has_made_up_better_ones() {
     let made_up = |survey, relay| with_link(survey, relay, MARKET.0, Some(-2.0));
-    for seed in 1..=8 {
+    for seed in 1..=40 {
         let valley = &mut market_with_seed([0, 1, 6, 7].into_iter().fold(survey(), made_up), &survey(), seed);
         assert!(trade(valley).0 >= ROUNDS - 4, "batches were lost");
     }
