@@ -28,7 +28,8 @@ use crate::statement::{Kind, Line, Statement, local_time, newest_first};
 
 /// A till archives no taking while it has fewer than this, nor any that is younger than that.
 const TAKINGS_ALWAYS_KEPT: usize = 200;
-const TAKINGS_KEPT_S: f64 = 40.0 * 86_400.0;
+const TAKINGS_KEPT_S: f64 = 40.0 * DAY_S;
+const DAY_S: f64 = 86_400.0;
 
 pub fn routes() -> ApiRouter<Arc<Household>> {
     ApiRouter::new()
@@ -56,17 +57,26 @@ fn balances(turn: &mut Turn<Handset>, own: MemberId, made: &BTreeMap<(MemberId, 
     let takings = turn.node.held_takings().into_iter().map(|held| &held.taking).filter(|it| it.payee == own);
     let ins = takings.map(|it| Movement {
         at_s: made.get(&(it.payer, it.seq)).copied().unwrap_or(it.received_at.as_secs_f64()),
+        // A taking that the witnesses have reissued bears the earliest stamp of its day.
+        latest_s: made
+            .get(&(it.payer, it.seq))
+            .map(|made_s| (made_s + DAY_S).min(it.received_at.as_secs_f64())),
         place: Place::Taking(it.payer, it.seq),
         amount: it.amount.into(),
     });
     let outs = payments_of(turn.node, own).into_iter().filter(is_spent).map(|it| Movement {
         at_s: it.keyed_at.as_secs_f64(),
+        latest_s: None,
         place: Place::Paid(Source::Request(it.request)),
         amount: -i128::from(it.purchase.amount),
     });
     let past = past_lines(turn, own).into_iter();
-    let past =
-        past.map(|(_, source, it)| Movement { at_s: it.at_s, place: Place::Paid(source), amount: it.amount });
+    let past = past.map(|(_, source, it)| Movement {
+        at_s: it.at_s,
+        latest_s: None,
+        place: Place::Paid(source),
+        amount: it.amount,
+    });
     let movements = Vec::from_iter(past.chain(outs).chain(ins));
     let (founded_with, now) =
         (turn.node.charter().opening_balance(own), turn.node.balance(own).unwrap_or_default());

@@ -21,6 +21,8 @@ pub enum Place {
 /// A line whose money has moved.
 pub struct Movement {
     pub at_s: f64,
+    /// If `at_s` is only the earliest that it can have been made: the latest.
+    pub latest_s: Option<f64>,
     pub place: Place,
     pub amount: i128,
 }
@@ -57,7 +59,16 @@ impl Balances {
         let known = movements.iter().rev().take_while(|it| it.at_s >= known_from_s);
         let after =
             known.scan(now, |balance, it| Some((it.place, std::mem::replace(balance, *balance - it.amount))));
-        Self { after: after.collect(), movements, now, known_from_s }
+        let mut after = BTreeMap::from_iter(after);
+        // Nobody knows which of the lines in such a stretch came first.
+        let mut unordered_until_s = f64::NEG_INFINITY;
+        for movement in &movements {
+            unordered_until_s = unordered_until_s.max(movement.latest_s.unwrap_or(f64::NEG_INFINITY));
+            if movement.at_s < unordered_until_s {
+                after.remove(&movement.place);
+            }
+        }
+        Self { after, movements, now, known_from_s }
     }
 
     pub fn after(&self, place: Place) -> Option<i128> {
@@ -89,7 +100,12 @@ mod tests {
 
     /// Founded with 5. The lines are at the times 10, 20 and 30.
     fn balances(now: i128) -> Balances {
-        let line = |(seq, amount)| Movement { at_s: f64::from(seq) * 10.0, place: place(seq), amount };
+        let line = |(seq, amount)| Movement {
+            at_s: f64::from(seq) * 10.0,
+            latest_s: None,
+            place: place(seq),
+            amount,
+        };
         Balances::new(5, [(3, 1), (1, 100), (2, -30)].map(line).into(), now, || 15.0)
     }
 
@@ -104,6 +120,14 @@ mod tests {
         let [first, second] = [0.0..20.0, 20.0..40.0].map(|span_s| whole.summary(span_s));
         assert_eq!(first, Summary { opening: Some(5), paid_in: 100, paid_out: 0, closing: Some(105) });
         assert_eq!(second, Summary { opening: Some(105), paid_in: 1, paid_out: 30, closing: Some(76) });
+    }
+
+    #[test]
+    fn no_line_has_a_balance_while_a_taking_that_is_dated_only_to_the_day_may_have_come() {
+        let mut movements = balances(76).movements;
+        movements[0].latest_s = Some(25.0);
+        let rough = Balances::new(5, movements, 76, || 0.0);
+        assert_eq!([1, 2, 3].map(|seq| rough.after(place(seq))), [None, None, Some(76)]);
     }
 
     #[test]

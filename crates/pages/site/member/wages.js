@@ -29,7 +29,7 @@ async function preview(file, { name }) {
     faults,
     obstacle: "Nobody is paid",
     label: `Pay ${money(total)}`,
-    accept: count ? () => send(true).then(() => "They are on their way, a few a minute. Your statement shows how each stands.") : null,
+    accept: count ? () => send(true).then(() => "They are on their way, and thirty take about half an hour. Your statement shows how each stands.") : null,
   };
 }
 
