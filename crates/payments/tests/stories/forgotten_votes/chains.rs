@@ -198,3 +198,22 @@ fn a_chain_with_three_votes_does_not_halt_its_payer_after_a_wipe_and_a_power_cut
         }
     }
 }
+
+/// One of the five that are left has voted for the chain's second order. The handset knows the first only from the history.
+#[test]
+fn a_recovered_handset_finishes_a_chain_whose_head_was_certified_alone() {
+    let mut exchange = exchange();
+    let (witnesses, [head, tail]) = (exchange.witnesses(ANN), [0, 1].map(|seq| order(ANN, seq, BEN, 10)));
+    let head =
+        Order { deed: harrow_ledger::papers::Deed::Void(harrow_ledger::papers::Reason::Released), ..head };
+    gather(&mut exchange, &witnesses[1..2], &[head, tail]);
+    exchange.heal();
+    exchange.wait_s(30);
+    exchange.certify_as_ann(head, Stamp::at(exchange.now));
+    kill(&mut exchange, &[5, 6]);
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.wait_s(1800);
+    let request = exchange.pay(ANN, CAT, 5);
+    exchange.wait_s(1800);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
