@@ -16,6 +16,7 @@ A resumed start is a pause. Everything that is safe across a pause is then safe,
 | The whole airtime log, 180 entries | One number, the headroom, bounds every trailing span. It loses what falls out of the window in the next hour: a radio that was dry gets 21.6 s in it, and not 36 |
 | Crediting the outage by the clock | A clock that is set forward would break the law. It takes the less of the clock's and the relays' word |
 | Finding the clock's RAM by itself | A part that is missed at one boot would keep a stale mark, which an image could match. It is a setting, and a node that cannot write it stops |
+| A resumed handset that asks nothing at all | Landed, and wrong. A lost handset that was found and put on charge acked its replacement's texts until somebody looked at it. It now asks one witness after every start but its first |
 | Keeping a balance *checked* across a resumed start | A lost handset that is switched on would show its old balance as checked. It is checked when it is looked at |
 
 ## The first start
@@ -49,8 +50,8 @@ It asked for each missed certificate in a frame of its own, acked it, and then c
 | No mark, as it was | 1,966 / 2,292 / 2,670 | 750 / 1,586 / 2,026 |
 | The mark alone | 374 / 1,275 / 1,667 | 146 / 385 / 932 |
 | The mark and the list | 148 / 411 / 757 | 35 / 57 / 88 |
-| **And payers ask again when they hear the stall** | **66 / 87 / 168** | **30 / 54 / 63** |
-| All that, with no mark | 593 / 856 / 1,100 | 44 / 377 / 790 |
+| **And payers ask again when they hear the stall** | **50 / 106 / 230** | **36 / 79 / 166** |
+| All that, with no mark | 587 / 1,161 / 1,330 | 54 / 585 / 1,276 |
 
 With no mark the stall earns 6 ms a second. Its new customers' receipts take about 4, and the backlog needs 1.3 s, so five minutes cannot be had. The stall itself shows each new sale as paid in the usual time.
 

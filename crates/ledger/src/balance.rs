@@ -12,16 +12,27 @@ use crate::continuity::{RunTable, run_table};
 use crate::wallet::{Doubt, Finding, Payer, Takings, Views};
 
 /// The accounts of which the disk is known to have forgotten nothing.
-const WHOLE: Table<MemberId, ()> = run_table(RunTable::WholeAccounts);
+const WHOLE: Table<MemberId, Whole> = run_table(RunTable::WholeAccounts);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Whole {
+    /// The handset has only just been set up.
+    Unused,
+    /// It has run, and may have been lost and replaced since.
+    Used,
+}
 
 /// Whether an earlier run knew that, and this one follows on from it. Others may have used the account meanwhile, so the
 /// balance is still unchecked.
-pub fn is_still_whole(member: MemberId, disk: &Disk, start: Start) -> Result<bool, Damaged> {
-    Ok(WHOLE.load::<BTreeMap<_, _>>(disk)?.contains_key(&member) && start == Start::Resume)
+pub fn still_whole(member: MemberId, disk: &Disk, start: Start) -> Result<Option<Whole>, Damaged> {
+    Ok(WHOLE.load::<BTreeMap<_, _>>(disk)?.remove(&member).filter(|_| start == Start::Resume))
 }
 
-pub fn note_whole(member: MemberId, is_whole: bool, writes: &mut Writes) {
-    if is_whole { WHOLE.put(writes, &member, &()) } else { WHOLE.remove(writes, &member) }
+pub fn note_whole(member: MemberId, whole: Option<Whole>, writes: &mut Writes) {
+    match whole {
+        Some(whole) => WHOLE.put(writes, &member, &whole),
+        None => WHOLE.remove(writes, &member),
+    }
 }
 
 /// The moment up to which the balance has every final payment, in or out, and each once. `None` if that is unknown.
@@ -94,7 +105,7 @@ impl TakingsEvidence {
         }
     }
 
-    /// For a disk that [is still whole](is_still_whole).
+    /// For a disk that [is still whole](still_whole).
     pub fn resumed(now: Time, takings: &Takings) -> Self {
         Self { complete_at: None, is_resumed: true, ..Self::new(now, takings, true) }
     }

@@ -12,7 +12,7 @@ use harrow_charter::keys::PublicKey;
 
 use super::epoch::HeldEpoch;
 use super::{Epoch, open_account};
-use crate::balance::note_whole;
+use crate::balance::{Whole, note_whole};
 use crate::continuity::{RunTable, run_table};
 
 const UNUSED_KEYS: Table<PublicKey, ()> = run_table(RunTable::UnusedKeys);
@@ -45,7 +45,7 @@ pub fn open_first(
 /// What that adds for a key that the handset has drawn. A simulation, whose keys come from a seed, calls it directly.
 pub fn open(member: MemberId, writes: &mut Writes) {
     HeldEpoch::none(member).begin(writes, Epoch::NATIVE, 0);
-    note_whole(member, true, writes);
+    note_whole(member, Some(Whole::Unused), writes);
 }
 
 fn unused_keys(disk: &Disk) -> Result<Vec<PublicKey>, Damaged> {

@@ -62,14 +62,14 @@ fn pays_with_no_claim(exchange: &mut Exchange) -> bool {
 }
 
 #[test]
-fn it_says_nothing_for_a_day_and_then_pays_with_no_claim() {
+fn it_asks_one_witness_one_question_and_then_pays_with_no_claim() {
     let mut exchange = in_use();
     for _ in 0..2 {
         let said = said_during(&mut exchange, ANN, |exchange| {
             resume(exchange, ANN);
             exchange.wait_s(86_400);
         });
-        assert_eq!(said.first(), None);
+        assert!(matches!(said[..], [Message::AskHistory { .. }]), "{said:?}");
         assert!(pays_with_no_claim(&mut exchange));
     }
 }
@@ -100,12 +100,8 @@ fn its_balance_is_checked_only_with_what_was_paid_while_it_was_off() {
 }
 
 /// Ann's handset was lost while it was off, and is switched on again after its replacement has paid.
-fn found_again(is_till: bool) -> Exchange {
+fn found_again() -> Exchange {
     let mut exchange = in_use();
-    if is_till {
-        exchange.ring_up(harrow_payments::wallet::SaleTerms::new(harrow_base::RequestId(9), ANN, amount(1)));
-        exchange.wait_s(60);
-    }
     let lost = exchange.copy_disk(ANN);
     exchange.settle_from(ANN, Disk::new());
     exchange.pay(ANN, BEN, 700);
@@ -116,15 +112,22 @@ fn found_again(is_till: bool) -> Exchange {
 }
 
 #[test]
-fn one_that_was_replaced_meanwhile_stands_down_when_it_is_looked_at() {
-    let mut exchange = found_again(false);
+fn one_that_was_replaced_meanwhile_stands_down_though_nobody_looks_at_it() {
+    let mut exchange = found_again();
+    exchange.wait_s(60);
+    assert_eq!(exchange.wallet(ANN).tenancy(ANN), Tenancy::StoodDown);
+}
+
+#[test]
+fn and_calls_no_balance_checked_if_somebody_does() {
+    let mut exchange = found_again();
     assert_eq!(look_at_balance(&mut exchange, ANN), None);
     assert_eq!(exchange.wallet(ANN).tenancy(ANN), Tenancy::StoodDown);
 }
 
 #[test]
-fn or_when_it_pays_and_then_it_holds_the_payment() {
-    let mut exchange = found_again(false);
+fn and_holds_a_payment_that_is_keyed_in_at_once() {
+    let mut exchange = found_again();
     let request = exchange.pay(ANN, BEN, 700);
     exchange.wait_s(600);
     assert_eq!(exchange.wallet(ANN).tenancy(ANN), Tenancy::StoodDown);

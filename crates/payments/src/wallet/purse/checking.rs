@@ -6,7 +6,7 @@
 use harrow_base::Time;
 use harrow_charter::keys::AgreementKey;
 use harrow_charter::{Address, MemberId, Urgency};
-use harrow_ledger::balance::{AccountEvidence, TakingsEvidence, checked_at, note_whole};
+use harrow_ledger::balance::{AccountEvidence, TakingsEvidence, Whole, checked_at, note_whole};
 use harrow_ledger::wallet::Payer;
 
 use super::shared_fence::has_large_market;
@@ -61,7 +61,9 @@ impl AccountCheck {
     }
 
     /// After a start from a disk that is still whole.
-    pub fn resume(&mut self, now: Time, till: &mut Till) {
+    pub fn resume(&mut self, turn: &mut Turn, till: &mut Till) {
+        let now = turn.now;
+        note_whole(till.member, Some(Whole::Used), turn.writes());
         self.evidence.doubt(now);
         (self.is_whole, self.is_put_off, till.checker.standing) = (true, true, Standing::Unchecked);
         till.drawers.iter_mut().for_each(|it| it.evidence = TakingsEvidence::resumed(now, &it.held));
@@ -88,7 +90,7 @@ impl AccountCheck {
         };
         let is_whole = (self.is_whole || self.checked_at(payer, till).is_some()) && !is_in_doubt();
         if core::mem::replace(&mut self.is_whole, is_whole) != is_whole {
-            note_whole(till.member, is_whole, turn.writes());
+            note_whole(till.member, is_whole.then_some(Whole::Used), turn.writes());
         }
         if !is_whole {
             self.want(turn, payer, till);

@@ -28,9 +28,9 @@ impl Watch {
         Self { answered_at: now, query: None, hinted_at: None }
     }
 
-    /// A till takes payments with nobody looking at it, so it asks after every start.
-    pub fn resume(&mut self, now: Time, till: &Till) {
-        self.query = till.has_sales.then(|| Query::at(now));
+    /// A handset that was lost may have been found and put on charge, and would take its replacement's texts.
+    pub fn resume(&mut self, at: Time) {
+        self.query = Some(Query::at(at));
     }
 
     pub fn due(&self) -> Option<Time> {
