@@ -29,7 +29,6 @@ pub fn start_heap(qmi: Peri<'static, QMI_CS1>, select: Peri<'static, PIN_47>) {
         (*cortex_m::peripheral::ICB::PTR).actlr.modify(|bits| bits & !ACTLR_EXTEXCLALL);
         HEAP.init(psram.base_address() as usize, psram.size());
     }
-    core::mem::forget(psram);
 }
 
 pub fn exchange_file() -> &'static [u8] {
