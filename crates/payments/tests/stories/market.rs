@@ -260,7 +260,7 @@ fn nearly_dry_relays_slow_only_the_ward_whose_batch_met_them() {
     assert_eq!(after(VENDOR, 0).as_secs(), usual.as_secs());
     let waits = [9, 6, 0].map(|in_hand_s| after(BEN, in_hand_s).as_secs());
     assert!(usual.as_secs() < waits[0] && waits.is_sorted_by(|a, b| a * 5 / 4 < *b), "{usual:?}, {waits:?}");
-    assert!(waits[0] < 120 && waits[1] < 145 && (2 * waits[0]..240).contains(&waits[2]), "{waits:?}");
+    assert!(waits[0] < 50 && waits[1] < 65 && (3 * waits[0]..200).contains(&waits[2]), "{waits:?}");
 }
 
 /// A certificate of Ann's ward is called out, with word that a relay on its way had so much airtime in hand.
@@ -295,7 +295,7 @@ fn airtime_that_a_rush_has_spent_lengthens_the_interval_less() {
             cry_spare(exchange, 5);
         })
     };
-    assert!(after(12) * 3 / 2 < after(1));
+    assert!(after(12) * 3 / 2 < after(1) && after(1) < Duration::from_secs(80));
 }
 
 /// The vendor's ward has not seen Ann's payment, without which the vendor cannot afford this one.
