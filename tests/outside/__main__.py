@@ -1,6 +1,6 @@
 """Checks the promises of PROMISES.md from outside, with every node its own process.
 
-    python3 tests/outside target/release/harrow [--only NAME ...] [--out FOLDER]
+    python3 tests/outside target/release/harrow [--marks] [--only NAME ...] [--out FOLDER]
 
 It founds exchanges, plays stories and storms through the API while nodes fail, and records all that was sent and answered.
 It then holds each record against the promises, and forges the records to show that each check can fail.
@@ -51,7 +51,7 @@ def play(options, name):
         # A relay that is tapped takes a second port.
         runs.append(ports.take(2 * sum(kind == "relay" for _, kind, *_ in places) + len(members) + len(more.get("spares", ()))))
         first = options.earlier if name in UPGRADES else options.harrow
-        valleys.append(Valley(first, options.out / name, options.speed, options.port + runs[0].start, places, members, **more))
+        valleys.append(Valley(first, options.out / name, options.speed, options.port + runs[0].start, places, members, has_marks=options.marks, **more))
         valleys[0].latest_harrow = options.harrow
         return valleys[0]
 
@@ -92,6 +92,7 @@ def main():
     # It adds the check of an upgrade, whose gain was not measured. It is off because it needs a build of the
     # earlier version. Give it before every release. journal/packages.md says what an upgrade must keep.
     parser.add_argument("--earlier", type=lambda path: Path(path).resolve(), help="an earlier version of the program, to upgrade from")
+    parser.add_argument("--marks", action="store_true", help="give each node the memory that proves its disk current, as its service does")
     for name, default in dict(seed=1, speed=50, jobs=12, port=15000).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()

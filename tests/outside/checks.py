@@ -270,10 +270,10 @@ def is_rightly_overtaken(history, text, at):
 
 @promise("T4")
 def in_the_end_every_text_is_delivered(history):
-    """Or is overtaken, when its arrival would break T3."""
+    """Or is given up: when its arrival would break T3, or when it was on no live disk, and came back with a backup that was shelved."""
     for look in history.looks("/v1/texts", "/v1/texts?archived=true"):
         for text in (it for it in look["answer"] if it.get("overtaken")):
-            holds = is_rightly_overtaken(history, text, look["t"])
+            holds = history.shelved.get(text["id"], math.inf) <= look["t"] or is_rightly_overtaken(history, text, look["t"])
             yield holds, holds or f"{text['sender']}'s text {text['id']} to {text['recipient']} is called overtaken, and is not ({disks(history, text['sender'])})"
     for look in history.at_the_end("/v1/texts"):
         yield from ((it["delivered"] or it.get("overtaken"), f"{it['sender']}'s text {it['id']} to {it['recipient']} is not delivered") for it in look["answer"])
@@ -422,10 +422,20 @@ def at_rest_a_checked_balance_is_the_true_one(history):
 
 @promise("B3")
 def in_the_end_every_balance_is_checked(history):
-    """At some time since its last start. A scrub, which may begin at any time, makes it unchecked again for a while."""
+    """At some time since its last start. A scrub, which may begin at any time, makes it unchecked again for a while.
+
+    A handset may stand down instead, if another holds the account. It then calls no balance checked.
+    """
+    for look in history.looks("/v1/account"):
+        if look["answer"].get("stood_down"):
+            yield not look["answer"]["checked"], f"{look['node']} has stood down, and calls {look['member']} checked"
     checked = {(look["node"], look["member"], look["started"]) for look in history.looks("/v1/account") if look["answer"]["checked"]}
     for look in history.at_the_end("/v1/account"):
-        if look["node"] not in history.guests:
+        if look["answer"].get("stood_down"):
+            others = {node for node, members in history.holders.items() if look["member"] in members} - history.guests
+            others -= {it["node"] for it in history.at_the_end("/v1/account") if it["member"] == look["member"] and it["answer"]["stood_down"]}
+            yield bool(others), f"{look['node']} has stood down, and no other handset holds {look['member']}"
+        elif look["node"] not in history.guests:
             yield (look["node"], look["member"], look["started"]) in checked, f"{look['member']} is not checked"
 
 

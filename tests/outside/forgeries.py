@@ -150,7 +150,11 @@ FORGERIES = {
     "S8": [pay_refund_twice, lambda rows: [sale.update(refunded=7) for sale in sales(rows)]],
     "B1": lambda rows: last(rows, "/v1/account", lambda it: it["checked"]).update(balance=7),
     "B2": lambda rows: last(rows, "/v1/balances")[0].update(amount=7),
-    "B3": lambda rows: [row["answer"].update(checked=False) for row in shown(rows, "/v1/account")],
+    "B3": [
+        lambda rows: [row["answer"].update(checked=False, stood_down=False) for row in shown(rows, "/v1/account")],
+        lambda rows: [row["answer"].update(checked=False, stood_down=True) for row in shown(rows, "/v1/account")],
+        lambda rows: last(rows, "/v1/account", lambda it: it["checked"]).update(stood_down=True),
+    ],
     "B4": lambda rows: [row["answer"].update(checked=True) for row in shown(rows, "/v1/account")],
     "B5": lambda rows: last(rows, "/v1/statement").update(unlisted=7),
     "B6": postdate_checks,

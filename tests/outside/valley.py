@@ -46,12 +46,15 @@ class NotStaged(Exception):
 
 
 class Valley:
-    def __init__(self, harrow, root, speed, port, places, members, spares=(), events=(), room=1):
+    def __init__(self, harrow, root, speed, port, places, members, spares=(), events=(), room=1, has_marks=False):
         """The first member is the steward. `spares` are (name, spot) of more radios, and `events` are for the air."""
         self.harrow, self.root, self.speed, self.start_unix_s = harrow, root, speed, math.inf
         # The air stands for the radios, which an upgrade does not change. Only the latest one answers all that the latest nodes ask.
         self.latest_harrow = harrow
         (root / "logs").mkdir(parents=True)
+        (root / "run").mkdir()
+        # A node keeps its disk's mark in that folder.
+        self.environment = {"HARROW_RUN_DIR": root / "run"} if has_marks else {}
         self.record, self.recording = open(root / "record.jsonl", "w"), threading.Lock()
         self.is_over, self.ids, self.date_shift_s, self.air = threading.Event(), itertools.count(1000), 0, None
         # The ids of the payments that their members have made again on another handset.
@@ -117,6 +120,8 @@ class Valley:
         return subprocess.run([self.harrow, *map(str, arguments)], check=check, stdout=subprocess.PIPE, stderr=errors, text=True).stdout
 
     def spawn(self, name, *arguments, environment=None, program=None):
+        inherited = {key: value for key, value in os.environ.items() if key != "HARROW_RUN_DIR"}
+        environment = inherited | self.environment | (environment or {})
         with open(self.root / "logs" / name, "a") as log:
             # Python ignores SIGXFSZ. A node that inherits that gets an error from a write that `set_room` forbids.
             return subprocess.Popen([program or self.harrow, *map(str, arguments)], stdout=log, stderr=log, env=environment, restore_signals=False)
@@ -410,6 +415,7 @@ class Handset(Node):
     def __init__(self, valley, name, port, members):
         super().__init__(valley, name, port)
         self.members, self.is_guest, self.modem_port, self.cursors, self.looks = members, False, port, {}, 0
+        self.has_restored = False
 
     def part(self):
         return (f'[handset]\nmodem.tcp = "127.0.0.1:{self.modem_port}"\nmodem_preamble_symbols = [8, 8, 8, 8]\n'
@@ -443,6 +449,7 @@ class Handset(Node):
         with self.talking:
             self.start_blank()
             self.members = members or self.members
+            self.has_restored = bool(backup)
             self.forget(backup)
             self.did("holds", members=self.members, guest=False)
             steps = [("charter", charter)] if charter else []
@@ -487,7 +494,8 @@ class Handset(Node):
             return Counter((name, *(it.get(field) for field in ("id", "payer", "seq", "amount", "sender", "body"))) for name, it in items)
 
         with self.talking:
-            before = contents()
+            before, began = contents(), self.valley.now()
+            in_use = [member for member in self.members if self.has_restored or self.has_keyed_in(member)]
             request = "/v1/backup", backup.read_bytes(), {"Harrow-Session": self.session(self.members[0])}
             status = self.call("POST", *request)[0] if crash_real_s is None else self.crash_in(crash_real_s, *request) or 200
             self.valley.expect("R10", f"{self.name} takes its backup while in use", status, 200)
@@ -496,6 +504,16 @@ class Handset(Node):
             after = contents()
             self.valley.expect("R10", f"what {self.name}'s backup took away", list(before - after), [])
             self.valley.expect("R10", f"what {self.name}'s backup doubled", [it for it, count in after.items() if count > max(before[it], 1)], [])
+            self.has_restored, had = True, {it[1] for it in before if it[0] == "texts"}
+            brought = [it for member in in_use for path in ("texts", "texts?archived=true") for it in self.listed(path, member) if it["id"] not in had]
+            self.did("shelved", began=began, texts=[it["id"] for it in brought])
+            self.valley.expect("T4", f"the shelved texts that {self.name} would send", [it["id"] for it in brought if not (it["delivered"] or it["overtaken"])], [])
+
+    def has_keyed_in(self, member: str) -> bool:
+        """By docs/backups.md, a backup then goes on a shelf."""
+        till = self.insist("GET", "/v1/till?since_s=0", member=member)
+        sales = till["waiting"] + [it for it in till["paid"] if it["id"] is not None]
+        return bool(sales) or any(self.listed(path, member) for path in ("payments", "texts", "texts?archived=true"))
 
     def damage(self, dice, is_ruined):
         """While it is off, a bit of its database is flipped, or a page is ruined. Returns the place."""
