@@ -176,3 +176,8 @@ Twenty of the 21 unchecked balances were in one village. Its relays are busy unt
 So the wasted airtime is the likely cause, but that was not shown. `check_run.py` found nothing broken in either run.
 
 **Keeping up is judged by the stretch.** At speed 15 a step is late after 7 ms. By the earlier rule, which counted every step, both runs would have been said not to keep up. The summary gives both shares.
+
+## A whole valley's rush
+
+**The question.** No run has had more than 1,000 processes. Do 3,070 keep up, end clean with three relays killed at the peak, and wait as long as the simulator says?
+It needs 32 cores that do nothing else.
