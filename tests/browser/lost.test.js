@@ -168,7 +168,10 @@ test("a text whose answer is lost is written once, after a reload and on an old 
 test("a lost handset comes back, and its member says which of its pending payments are still owed", async ({ valley }) => {
   const spare = await restart(valley);
   await valley.mischief({ do: "cut", villages: ["Harrow"] });
-  for (const [id, payee] of [[1, "Edith"], [2, "Bruno"]]) await valley.api("Ada", "/v1/payments", { id, payee, amount: 700 });
+  const { start } = (await valley.api("Ada", "/v1/status")).body;
+  for (const [id, payee] of [[1, "Edith"], [2, "Bruno"]]) await valley.api("Ada", "/v1/payments", { id, payee, amount: 700, start });
+  // With no `start` it may be a repeat of the payment that the spare makes.
+  await valley.api("Ada", "/v1/payments", { id: 3, payee: "Edith", amount: 700 });
   const lost = await restart(valley, spare);
   await valley.mischief({ do: "heal" });
   await valley.cli("Ada", ["pay", "Edith", "7", "--wait"]);
@@ -181,6 +184,8 @@ test("a lost handset comes back, and its member says which of its pending paymen
   await press(ada, "It is still owed: pay it");
   await expect(heading(ada, "Paid")).toBeVisible();
   expect(await valley.cli("Ada", ["payments"])).toContain("confirm or release it");
+  await valley.cli("Ada", ["release", "3"]);
+  await expect.poll(async () => (await valley.api("Ada", "/v1/payments/3")).body.state).toBe("lapsed");
   await follow(ada, "Back to home");
   await follow(ada, /7.00 to Edith is held/);
   await press(ada, "Cancel it");
