@@ -3,7 +3,7 @@
 use harrow_base::{Duration, Time};
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::Recipe;
-use harrow_scenario::fates::Fates;
+use harrow_scenario::fates::{Fate, Fates};
 use harrow_scenario::{Draft, Scenario, promises};
 use harrow_sim::mischief::Mischief;
 use harrow_sim::{Run, Simulation};
@@ -117,4 +117,61 @@ fn a_relay_that_was_still_waking_goes_on_waking() {
     }
     story.pay();
     assert_eq!(story.wait(true), None);
+}
+
+/// A market of 300 trades, and one stall takes as much as the main job's busiest. Its battery is out for 15 minutes.
+/// Returns the waits in seconds until *Paid*, in order: of the customers who pay meanwhile, from its return, and of those
+/// who pay from five minutes after that.
+fn flat_battery(has_marks: bool) -> [Vec<f64>; 2] {
+    const CROWD: usize = 300;
+    const OPENING: f64 = 4.0 * HOUR;
+    const BACK: f64 = OPENING + 25.0 * MINUTE;
+    let mut draft = Recipe { handsets: CROWD, members: CROWD, relays: 14, ..HAMLET }.draw(1);
+    draft.members.iter_mut().for_each(|member| member.credit_limit = 100_000);
+    let arrive = |it: usize| Line {
+        t: OPENING - 1800.0 + 3.0 * it as f64,
+        verb: Verb::Move { handset: format!("h{it}"), spot: "market".into() },
+    };
+    let pay = |it: usize| {
+        let (payer, payee) = (40 + it * 7 % (CROWD - 41), if it.is_multiple_of(4) { 0 } else { 1 + it % 39 });
+        let (id, payer, payee) = (format!("p{it}"), format!("m{payer}"), format!("m{payee}"));
+        Line {
+            t: OPENING + 2.7 * it as f64,
+            verb: Verb::Pay { id, payer, payee, amount: 100, handset: None },
+        }
+    };
+    let battery =
+        [(BACK - 15.0 * MINUTE, OFF), (BACK, ON)].map(|(t, verb)| Line { t, verb: verb("h0".into()) });
+    draft.events = (0..CROWD).map(arrive).chain((0..1000).map(pay)).chain(battery).collect();
+    draft.sort_events();
+    let (scenario, run) = Story { draft, now: OPENING }.play(has_marks);
+    let payments = Fates::of(&scenario, &run.record).payments;
+    [BACK - 15.0 * MINUTE..BACK, BACK + 5.0 * MINUTE..f64::MAX].map(|span| {
+        let own = payments.iter().filter(|it| it.what.payee.0 == 0 && span.contains(&it.asked.as_secs_f64()));
+        let told = |it: &Fate<_>| it.told.map_or(f64::INFINITY, |(at, _)| at.as_secs_f64());
+        let mut waits = Vec::from_iter(own.map(|it| told(it) - it.asked.as_secs_f64().max(BACK)));
+        waits.sort_by(f64::total_cmp);
+        println!("{:.0?}", [waits[waits.len() / 2], nine_in_ten(&waits), waits[waits.len() - 1]]);
+        waits
+    })
+}
+
+fn nine_in_ten(waits: &[f64]) -> f64 {
+    waits[waits.len() * 9 / 10]
+}
+
+#[test]
+fn a_stall_whose_battery_was_out_is_back_to_normal_in_five_minutes() {
+    let [missed, next] = flat_battery(true);
+    assert!(missed.len() > 80 && missed.iter().all(|&wait| wait < 5.0 * MINUTE), "{missed:?}");
+    assert!(nine_in_ten(&next) < 90.0, "{next:?}");
+}
+
+/// It may have spent its hour's airtime, so it has 6 ms a second, most of which its new customers take.
+#[test]
+#[should_panic(expected = "it lacks the airtime")]
+fn and_so_is_one_that_has_no_mark() {
+    let [missed, next] = flat_battery(false);
+    assert!(nine_in_ten(&missed) < 30.0 * MINUTE, "{missed:?}");
+    assert!(nine_in_ten(&missed) < 5.0 * MINUTE && nine_in_ten(&next) < 90.0, "it lacks the airtime");
 }

@@ -31,6 +31,7 @@ impl Message {
             | Self::Misdated { .. }
             | Self::WantReceipt { .. }
             | Self::Missed { .. }
+            | Self::Unseen { .. }
             | Self::AskHistory { .. }
             | Self::Lacking { .. }
             | Self::Open { .. }

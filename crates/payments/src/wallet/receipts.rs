@@ -18,13 +18,18 @@ use crate::message::{Message, Paid};
 use crate::papers::Batch;
 use crate::parameters::deliveries::URGENT_FOR;
 use crate::parameters::receipts::{
-    AMPLE_RESERVE, BULLETIN_LIFE, BULLETINS, GAP_PER_SHORTFALL, LISTED_MAX, NARROW_GAP, PER_FRAME,
-    REPEAT_GAP, RESERVE_PER_READING,
+    AMPLE_RESERVE, BULLETIN_LIFE, BULLETINS, ENTRY_EARNED_IN, GAP_PER_SHORTFALL, LISTED_MAX, NARROW_GAP,
+    PER_FRAME, REPEAT_GAP, RESERVE_PER_READING, SPARE_RESERVE,
 };
 use crate::turn::{Turn, earliest};
 
 pub fn has_ample_airtime(turn: &Turn) -> bool {
     turn.carrier.reserve() >= AMPLE_RESERVE
+}
+
+/// How much longer the next list waits, after one of so many entries.
+pub fn time_to_earn(turn: &Turn, entries: usize) -> Duration {
+    if turn.is_dry() { ENTRY_EARNED_IN * entries as u32 } else { Duration::ZERO }
 }
 
 /// For what payer and payee say of a payment that is certified. Between two markets it shares frames with the texts:
@@ -142,6 +147,7 @@ impl Receipts {
         }
         if self.bulletin_due().is_some_and(|due| due <= now) {
             let orders = self.take_bulletin(turn);
+            self.next_bulletin_at += time_to_earn(turn, orders.len());
             say(turn, Address::Nearby, &orders);
         }
     }
@@ -152,7 +158,9 @@ impl Receipts {
             turn.after_about(gap.max(if turn.is_in_narrow_crowd() { NARROW_GAP } else { Duration::ZERO }));
         self.bulletin
             .retain(|_, it| it.prompts > 0 || it.bulletins > 0 && turn.now.since(it.since.0) < BULLETIN_LIFE);
-        let mut listed = Vec::from_iter(&mut self.bulletin);
+        let may_repeat = turn.carrier.reserve() >= SPARE_RESERVE;
+        let mut listed =
+            Vec::from_iter(self.bulletin.iter_mut().filter(|(_, it)| may_repeat || it.prompts > 0));
         listed.sort_by_key(|(_, it)| Reverse(**it));
         let take = |(order, it): (&Counted, &mut Listed)| {
             (it.prompts, it.bulletins) = (it.prompts.saturating_sub(1), it.bulletins - 1);

@@ -26,6 +26,7 @@ use super::shortfall::are_fetched;
 use super::showings::Showings;
 use super::suspicion::Suspicion;
 use super::today::Today;
+use super::unseen::Unseen;
 use crate::message::Message;
 use crate::papers::{Certificate, Order, Record, SaleLink, SaleNumber, Stamp};
 use crate::parameters::checks::PROMPTED_GAP;
@@ -51,6 +52,7 @@ pub struct Till {
     pub is_known_stale: bool,
     pub(super) today: Today,
     receipts: Receipts,
+    unseen: Unseen,
     /// Apart, so that questions from nearby never keep a certificate from its ward.
     shown_nearby: Showings,
     shown_to_wards: Showings,
@@ -90,6 +92,7 @@ impl Till {
             is_known_stale: false,
             today: Today::new(turn.now),
             receipts: Receipts::default(),
+            unseen: Unseen::default(),
             shown_nearby: Showings::default(),
             shown_to_wards: Showings::default(),
             paid_at: None,
@@ -264,13 +267,15 @@ impl Till {
             }
             None if is_fetched && self.drawers[member.ward.index()].shortfall.add(turn.now, (payer, seq)) => {
             }
+            None if matches!(from, Address::InEarshot(_)) => self.unseen.add(turn.now, (payer, seq)),
             None => {
                 // A guest's certificate may be on no other device.
                 let to = if matches!(from, Address::Guest { .. }) { from } else { home };
-                let urgency = urgency_of_answer(turn, payer, self.member, to);
-                // A payment waits for this. Said to all, it goes ahead of receipts, and the aggregator can answer too.
-                let to = if let Address::InEarshot(_) = to { Address::Nearby } else { to };
-                turn.send(to, urgency, &Message::Missed { payer, seq })
+                turn.send(
+                    to,
+                    urgency_of_answer(turn, payer, self.member, to),
+                    &Message::Missed { payer, seq },
+                )
             }
         }
     }
@@ -369,6 +374,10 @@ impl Till {
     ) {
         let home = Address::Handset(turn.charter.member(order.payer).handset);
         match heard.from {
+            _ if self.unseen.note_arrival((order.payer, order.seq)) && heard.from == Address::Nearby => {
+                let payer = Address::InEarshot(turn.charter.member(order.payer).handset);
+                self.receipts.send(turn.now, order, payer)
+            }
             Address::Guest { .. } => self.receipts.send(turn.now, order, heard.from),
             from if from.handset() == home.handset() => self.receipts.send(turn.now, order, from),
             // Nobody can tell where a guest is until it shows the certificate itself. And one payer that lacks
@@ -383,6 +392,7 @@ impl Till {
 
     /// Answers are tagged for the account's present key, so a retired one `may_ask` nothing.
     pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &AgreementKey, may_ask: bool) {
+        self.unseen.handle_timeout(turn);
         self.receipts.handle_timeout(turn, secret, &self.links);
         self.today.review(turn, &mut self.drawers);
         if !may_ask {
@@ -398,7 +408,7 @@ impl Till {
 
     pub fn due(&self) -> Option<Time> {
         let fetches = self.drawers.iter().flat_map(|drawer| [drawer.backfill.due(), drawer.shortfall.due()]);
-        earliest([self.receipts.due(), self.check_due(), fetches.flatten().min()])
+        earliest([self.unseen.due(), self.receipts.due(), self.check_due(), fetches.flatten().min()])
     }
 }
 
