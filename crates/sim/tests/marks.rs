@@ -151,7 +151,6 @@ fn flat_battery(has_marks: bool) -> [Vec<f64>; 2] {
         let told = |it: &Fate<_>| it.told.map_or(f64::INFINITY, |(at, _)| at.as_secs_f64());
         let mut waits = Vec::from_iter(own.map(|it| told(it) - it.asked.as_secs_f64().max(BACK)));
         waits.sort_by(f64::total_cmp);
-        println!("{:.0?}", [waits[waits.len() / 2], nine_in_ten(&waits), waits[waits.len() - 1]]);
         waits
     })
 }

@@ -373,8 +373,13 @@ impl Till {
         bustle: &Bustle,
     ) {
         let home = Address::Handset(turn.charter.member(order.payer).handset);
+        // Its payer has given up on the reading.
+        let is_late = self.unseen.note_arrival((order.payer, order.seq))
+            || is_new
+                && !order.is_from_guest()
+                && heard.certificate.batch.stamp.time() < turn.carrier.date(self.started_at);
         match heard.from {
-            _ if self.unseen.note_arrival((order.payer, order.seq)) && heard.from == Address::Nearby => {
+            Address::Nearby if is_late => {
                 let payer = Address::InEarshot(turn.charter.member(order.payer).handset);
                 self.receipts.send(turn.now, order, payer)
             }
