@@ -14,7 +14,7 @@ A resumed start is a pause. Everything that is safe across a pause is then safe,
 | "If it matches, the seat is current" | Wrong, and it was the plan. An old image starts with a blank memory, gets a mark, is restarted, and matches. So a start that is not resumed empties the run tables, and a witness resumes awake only if it was awake |
 | The node draws the mark, as an output of its own | The daemon joins a turn's saves in one commit, so the draws between were never written. The driver stamps its commits |
 | The whole airtime log, 180 entries | One number, the headroom, bounds every trailing span. It loses what falls out of the window in the next hour: a radio that was dry gets 21.6 s in it, and not 36 |
-| Crediting the outage by the clock | A clock that is set forward would break the law. It takes the less of the clock's and the relays' word |
+| Crediting the outage by the clock | A clock that is set forward would break the law. It takes the less of the clock's and the relays' word. That was not enough at first: the most senior relay's juniors followed its clock, and so bore it out. Only a senior's word now counts |
 | Finding the clock's RAM by itself | A part that is missed at one boot would keep a stale mark, which an image could match. It is a setting, and a node that cannot write it stops |
 | A resumed handset that asks nothing at all | Landed, and wrong. A lost handset that was found and put on charge acked its replacement's texts until somebody looked at it. It now asks one witness after every start but its first |
 | Keeping a balance *checked* across a resumed start | A lost handset that is switched on would show its old balance as checked. It is checked when it is looked at |
@@ -26,7 +26,7 @@ But a handset draws its member's words when they join, and the mark shows that i
 Its orders have no id and no round, just as those from before claims had, and a recovered handset would have suspected an unnamed refund in each. An id on the first would have cost 34 bits on a sixth of a market's orders.
 The first order says instead that the orders before it are *not* receipted, which no other handset ever says at number 0.
 
-The simulator sets up every marked handset so. That is kinder than a valley in two ways: a housemate who joins a running handset claims and is checked once, and its members look at their balances only after the last event.
+The simulator sets up every marked handset so. That is kinder than a valley in two ways: a housemate who joins a running handset claims and is checked once, and its members look at their balances only once the last payment has ended.
 A member who looks after each night's restart costs one routine check, as before.
 
 ## Figures

@@ -47,7 +47,7 @@ impl AirtimeLog {
 
     /// A radio earns airtime while it is off, but only for as long as both its own clock and the relays' date say.
     pub fn heed_date(&mut self, now: Time, mesh: &mut Mesh) {
-        if let Some(outage) = self.outage.take_if(|_| date(mesh, now).is_some()) {
+        if let Some(outage) = self.outage.take_if(|_| mesh.independent_date(now).is_some()) {
             let by_date = mesh.date(outage.ended_at).since(outage.began_on);
             mesh.duty().note_outage(outage.length.min(by_date));
         }
@@ -55,12 +55,7 @@ impl AirtimeLog {
 
     pub fn save(mesh: &mut Mesh, writes: &mut Writes) {
         if let Some(reservation) = mesh.duty().take_reservation() {
-            RESERVATION.put(writes, &(), &(reservation, date(mesh, reservation.at)));
+            RESERVATION.put(writes, &(), &(reservation, mesh.independent_date(reservation.at)));
         }
     }
-}
-
-/// Once another radio has borne it out.
-fn date(mesh: &Mesh, reading: Time) -> Option<Time> {
-    mesh.known_date(reading).filter(|_| mesh.has_time())
 }

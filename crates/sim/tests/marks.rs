@@ -1,12 +1,17 @@
 //! Restarts of nodes that keep a mark beside their clocks, and of the same nodes without.
 
+use std::collections::BTreeSet;
+
+use harrow_base::disk::Table;
+use harrow_base::duty::Reservation;
 use harrow_base::{Duration, Time};
+use harrow_node::continuity::{RunTable, run_table};
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::fates::{Fate, Fates};
-use harrow_scenario::{Draft, Scenario, promises};
+use harrow_scenario::{Draft, NodeId, Scenario, promises};
 use harrow_sim::mischief::Mischief;
-use harrow_sim::{Run, Simulation};
+use harrow_sim::{Happening, Run, Simulation, Watcher};
 
 const HAMLET: Recipe =
     Recipe { relays: 7, handsets: 3, members: 3, payments: 0, texts: 0, faults: 0, ..Recipe::HAMLET };
@@ -117,6 +122,28 @@ fn a_relay_that_was_still_waking_goes_on_waking() {
     }
     story.pay();
     assert_eq!(story.wait(true), None);
+}
+
+/// The relays whose airtime logs have borne a date, by which an outage would be measured.
+#[derive(Default)]
+struct Dated(BTreeSet<NodeId>);
+
+impl Watcher for Dated {
+    fn watch(&mut self, _: Time, node: Option<NodeId>, happening: Happening) {
+        const LOG: Table<(), (Reservation, Option<Time>)> = run_table(RunTable::Airtime);
+        let Happening::Saved(writes) = happening else { return };
+        let mut rows = writes.0.iter().filter_map(|(key, value)| LOG.read(key, value.as_ref()?).unwrap());
+        self.0.extend(node.filter(|it| it.index() < 7 && rows.any(|(_, (_, date))| date.is_some())));
+    }
+}
+
+/// The others take their date from it, so if its clock were set they would seem to bear out an hour that never passed.
+#[test]
+fn the_most_senior_relay_earns_no_airtime_for_an_outage() {
+    let scenario = Scenario::found(&Recipe { payments: 30, ..HAMLET }.draw(1)).unwrap();
+    let mut dated = Dated::default();
+    Simulation::new(&scenario, Mischief::none_with_marks(&scenario), &mut dated).finish();
+    assert_eq!(dated.0.len(), 6);
 }
 
 /// A market of 300 trades, and one stall takes as much as the main job's busiest. Its battery is out for 15 minutes.

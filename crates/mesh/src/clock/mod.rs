@@ -117,6 +117,13 @@ impl Clock {
         self.votes.iter().any(|vote| self.agrees(vote))
     }
 
+    /// Whether one does that does not follow this node's clock, as a relay's juniors do.
+    pub fn is_confirmed_from_above(&self, seniority: &Seniority) -> bool {
+        let is_above =
+            |vote: &Vote| self.relay.is_none_or(|this| seniority.rank(vote.relay) < seniority.rank(this));
+        self.votes.iter().any(|vote| self.agrees(vote) && is_above(vote))
+    }
+
     fn agrees(&self, vote: &Vote) -> bool {
         (vote.lead_ms - self.lead_ms).abs() < AGREEMENT_MS
     }
