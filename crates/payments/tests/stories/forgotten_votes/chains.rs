@@ -207,9 +207,13 @@ fn a_recovered_handset_finishes_a_chain_whose_head_was_certified_alone() {
     let head =
         Order { deed: harrow_ledger::papers::Deed::Void(harrow_ledger::papers::Reason::Released), ..head };
     gather(&mut exchange, &witnesses[1..2], &[head, tail]);
+    exchange.switch_off(witnesses[1]);
     exchange.heal();
     exchange.wait_s(30);
     exchange.certify_as_ann(head, Stamp::at(exchange.now));
+    exchange.switch_on(witnesses[1]);
+    exchange.wait_s(120);
+    assert_eq!(open_votes(&exchange.disks[&witnesses[1]]).unwrap(), [(0, tail)]);
     kill(&mut exchange, &[5, 6]);
     exchange.restart_from(handset(ANN), Disk::new());
     exchange.wait_s(1800);
