@@ -39,6 +39,8 @@ enum Stage {
     Scouting(Duration),
     /// For its slot, and until it next senses.
     Waiting(Time, Time),
+    /// The frame is this handset's own, and another has begun. That may be no deputy's copy, so it listens until this time.
+    Checking(Time),
     /// The echo is this handset's, and it is looking for a clear channel for the next copy.
     Seeking,
     /// Every channel was busy, and the frame is this handset's own, so it looks again at this time.
@@ -123,7 +125,18 @@ impl Echoes {
 
     /// Where it listens while it contends for an echo.
     pub fn contended(&self) -> Option<Tuning> {
-        self.task.as_ref().filter(|task| matches!(task.stage, Stage::Waiting(..))).map(Task::tuning)
+        self.task
+            .as_ref()
+            .filter(|task| matches!(task.stage, Stage::Waiting(..) | Stage::Checking(_)))
+            .map(Task::tuning)
+    }
+
+    /// Says whether that relieves this handset of its own copies.
+    pub fn hear_copy_of_own(&mut self, bytes: &[u8]) -> bool {
+        let is_awaited = |task: &mut Task| {
+            matches!(task.stage, Stage::Waiting(..) | Stage::Checking(_)) && bytes.starts_with(&task.bytes)
+        };
+        self.task.take_if(is_awaited).is_some()
     }
 
     pub fn is_busy(&self) -> bool {
@@ -231,6 +244,9 @@ impl Echoes {
         let waiting =
             |slot: Time| Stage::Waiting(slot, slot.min(now + SENSE_SLOTS * core.atlas.slot(task.sf)));
         match (task.stage, answer == Answer::Clear) {
+            (Stage::Waiting(..), false) if task.rests > 0 => {
+                task.stage = Stage::Checking(now + task.sf.time_on_air(task.bytes.len() + Echo::MARK_BYTES))
+            }
             (Stage::Waiting(..), false) => return true,
             (Stage::Scouting(wait), true) => task.stage = waiting(now + core.atlas.turnaround() + wait),
             (Stage::Waiting(slot, _), true) if now < slot => task.stage = waiting(slot),
@@ -248,7 +264,7 @@ impl Echoes {
     pub fn poll_radio(&mut self, core: &mut Core, now: Time) -> Option<Command> {
         let task = self.task.as_mut()?;
         match task.stage {
-            Stage::Waiting(_, slot) | Stage::Resting(slot) if now < slot => {
+            Stage::Waiting(_, slot) | Stage::Checking(slot) | Stage::Resting(slot) if now < slot => {
                 core.wake_at(slot);
                 None
             }

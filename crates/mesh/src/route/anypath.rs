@@ -161,7 +161,7 @@ impl Sender<'_> {
         Route { echo, ack_sf: Sf7, chance, cost_ms, ..Route::direct(hop, reach.sf) }
     }
 
-    fn wait_ms(&self, wait: Duration) -> f32 {
+    pub(super) fn wait_ms(&self, wait: Duration) -> f32 {
         1000.0 * wait.as_secs_f32() * WAIT_PRICE * self.usual_price
     }
 

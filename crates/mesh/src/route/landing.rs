@@ -5,8 +5,9 @@ use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_charter::{Link, RelayId, SiteId};
 
 use super::cost::{CHANCE_MIN, USUAL_BYTES, airtime_ms};
-use super::{Route, Sender};
+use super::{OVERHEAD_BYTES, Route, Sender};
 use crate::crowds::{ECHO_STRENGTHS, Hearer};
+use crate::hop::patience;
 use crate::parameters::lookouts::{CONFIRMED_CHANCE, PER_SPOT};
 use crate::wire::{Echo, End, Hop, Piece};
 
@@ -26,11 +27,12 @@ impl Sender<'_> {
         let hearer = self.atlas.crowds.hearer(market, self.atlas.relay_at(self.site)?)?;
         let (echo, chance) = self.landing_of(market, hearer)?;
         let chance = chance * self.neighbours.echo_record(self.now, market).min(1.0);
+        let retry_ms = self.wait_ms(patience::echo_wait(echo, piece.bytes.len() + OVERHEAD_BYTES));
         Some(Route {
             echo: Some(echo),
             channel: Some(self.atlas.channels.answer()),
             chance,
-            cost_ms: self.price * size * airtime_ms(Sf7, USUAL_BYTES) / chance,
+            cost_ms: (self.price * size * airtime_ms(Sf7, USUAL_BYTES) + (1.0 - chance) * retry_ms) / chance,
             ..Route::direct(Hop::Pocket, Sf7)
         })
     }

@@ -1,6 +1,9 @@
 //! A batch's way out of a market and into its ward.
 
-use harrow_base::radio::SpreadingFactor;
+use std::collections::BTreeSet;
+
+use harrow_base::Duration;
+use harrow_base::radio::{Frame, SpreadingFactor, Tuning};
 use harrow_charter::Urgency::Payment;
 use harrow_charter::{Address, Class, HandsetId, RelayId, Survey, WardId};
 use harrow_mesh::Port;
@@ -32,7 +35,8 @@ fn the_crowd_makes_the_copies_of_a_batch_in_its_aggregators_place() {
     for round in 0..ROUNDS {
         valley.frames.clear();
         assert!(submit(valley, round, 15).is_some());
-        assert!(copiers(valley).count() <= 3, "one deputy is enough");
+        let deputies = BTreeSet::from_iter(copiers(valley).filter(|&node| node != RELAYS + round));
+        assert!(deputies.len() <= 1, "one deputy is enough");
         own += copiers(valley).filter(|&node| node == RELAYS + round).count();
         by_deputies += copiers(valley).filter(|&node| node != RELAYS + round).count();
     }
@@ -53,6 +57,30 @@ fn an_aggregator_that_no_deputy_helps_makes_its_own_copies() {
         copies += copiers(valley).count();
     }
     assert!(copies >= 10);
+}
+
+/// A stranger's long frame on the first uplink begins while the aggregator waits for a deputy.
+#[test]
+fn an_aggregator_does_not_take_another_frame_for_its_deputys_copy() {
+    let valley = &mut market(survey(), &survey());
+    for node in RELAYS..RELAYS + SHOPPERS {
+        valley.with(node, |mesh, now| mesh.note_trade(now, true, false));
+    }
+    let mut tried = 0;
+    for round in 0..10 {
+        valley.frames.clear();
+        valley.send_as(Class::Batch, RELAYS + round, Address::Ward(WARD), Payment, &[round as u8; 150]);
+        valley.run_for(Duration::from_millis(450));
+        if valley.frames.iter().any(|(_, node, it)| *node == RELAYS + round && it.tuning.channel == 0) {
+            let (stranger, tuning) = (RELAYS + 150 + round, Tuning { channel: 4, sf: SpreadingFactor::Sf9 });
+            valley.send_raw(stranger, Frame { tuning, bytes: vec![0xff; 60], purposes: Vec::new() });
+            valley.run(6);
+            assert!(copiers(valley).any(|node| node == RELAYS + round), "round {round}");
+            tried += 1;
+        }
+        chatter(valley, 15);
+    }
+    assert!(tried >= 5);
 }
 
 /// How many of the batches were called out by the seat that got them.

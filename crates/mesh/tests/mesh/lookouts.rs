@@ -95,7 +95,7 @@ fn a_lookout_gives_a_few_seconds_of_its_airtime() {
     assert!(!most.is_zero() && most < Duration::from_secs(8), "{most:?}");
 }
 
-/// One batch in five still leaves by a link that is made up: `journal/lookouts.md`.
+/// Up to one batch in seven is still lost on a link that is made up: `journal/lookouts.md`.
 #[test]
 #[should_panic(expected = "batches were lost")]
 fn batches_soon_leave_by_links_that_exist_where_the_survey_has_made_up_better_ones() {

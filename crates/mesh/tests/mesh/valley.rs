@@ -296,7 +296,17 @@ impl Valley {
     }
 
     pub fn run(&mut self, seconds: u64) {
-        let end = self.now + Duration::from_secs(seconds);
+        self.run_for(Duration::from_secs(seconds));
+    }
+
+    /// The node's mesh stops for good, and its radio sends this.
+    pub fn send_raw(&mut self, node: usize, frame: Frame) {
+        self.nodes[node] = None;
+        self.medium.handle_command(self.now, radio(node), harrow_base::radio::Command::Send(frame)).unwrap();
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
         loop {
             let wakes = self.nodes.iter().enumerate().filter_map(|(node, mesh)| {
                 Some((self.shifted(node, mesh.as_ref()?.poll_timeout()?, -1), node))
