@@ -1,4 +1,4 @@
-//! A burst of payments from home, which no aggregator gathers as it would at a market.
+//! A burst of payments from home, which only neighbours in earshot of each other can gather.
 
 use harrow_charter::{Charter, MemberId};
 use harrow_scenario::Draft;

@@ -109,11 +109,24 @@ fn an_exchange_learns_its_language_from_a_sample_however_that_was_saved() {
     }
 }
 
-/// Seven relays cope with a market of 40 members.
 #[test]
-fn a_plan_that_a_burst_from_home_would_jam_is_not_passed() {
+fn a_burst_from_one_village_is_gathered_and_the_plan_passes() {
     let exchange = Exchange::with(SEVENTH, "");
     fs::write(exchange.at("exchange.toml"), TERMS.replace("= 2", "= 38")).unwrap();
+    let plan = succeeds(&mut exchange.run("plan", &[]));
+    assert!(
+        plan.starts_with("This plan can work") && plan.contains("50 payments were made from home"),
+        "{plan}"
+    );
+}
+
+/// Seven relays cope with a market of 40 members. At home these are out of each other's earshot, and so share few batches.
+#[test]
+fn a_plan_that_a_burst_from_home_would_jam_is_not_passed() {
+    let farms = ["2.2,0", "-1.4,0", "1,-1.1", "0,1.3", "-0.6,-1.2", "1.6,1.2", "2.2,-1"];
+    let farms = (1..).zip(farms).map(|(number, place)| format!("\nFarm {number},village,{place}"));
+    let exchange = Exchange::with(&(SEVENTH.to_owned() + &farms.collect::<String>()), "");
+    fs::write(exchange.at("exchange.toml"), TERMS.replace("= 2", "= 5")).unwrap();
     let run = succeeds(&mut exchange.run("sim", &["--out", &exchange.at("run")]));
     assert!(run.contains("This plan can work"), "{run}");
     let plan = succeeds(&mut exchange.run("plan", &[]));
