@@ -25,7 +25,7 @@ The relays were dry from the opening. The first patch was later replaced: it als
 So the shorter interval costs a seventh more airtime and slows texts by as much. A third more batches cost so little because most of a far ward's cost goes by the byte.
 
 **Four frames sank `real-day`.** Its aggregators came back with nothing in hand, and five of the rush's certificates were broadcast 150 to 550 s late: the rush took 146 / 1,425 s.
-A frame's own copies on the way out take up to 4 s of a handset's 14. An aggregator now begins a frame only with that much for each, which allows two and sometimes three.
+A frame's own copies on the way out take up to 4 s of a handset's 14. An aggregator begins a frame only with that much for each. Once the crowd made those copies, 2.8 s would do.
 It also calls the roll a third as often, since 130 calls took 8 s.
 
 **A second vote for a certified order.** An order in two batches drew five objections in the second, and took the rest of its chain with it. A payer who had missed the first
@@ -40,6 +40,19 @@ so each batch was hurried off after 9 s. Now others' offers count as silence, an
 **The oldest first.** Valley 5 meets its rush with dry relays. There a batch was passed for nine minutes, since its place in the queue was a guess, and it lost its age whenever a twin was struck off.
 With turns by age the rush went from 161 / 641 s to 132 / 487.
 
+**A ceiling, and thin wards.** One low reading made a batch wait over two minutes, and three batches in ten had under six orders. So the curve stops at 2.6 times its floor, and a thin ward's
+floor is up to half as long again. The runs had a ceiling of 2.5, and the quicker round trip of `03ec9e71`:
+
+| | p50 / p99 | steady p99 | relay ms a payment |
+|---|--:|--:|--:|
+| Valley 6 to 10:17, without (and with 2.2 s a frame) | 55 / 223 | 155 | 249 |
+| with | 55 / 189 | 179 | 248 |
+| Valley 7's whole market, without | 45 / 138 | 135 | 285 |
+| with | 46 / 137 | 122 | 275 |
+
+That is within luck, but for the airtime in valley 7. Its texts took 131 s at p50 while trading, against 118 s at `d7301bfc`.
+Half of what is left of the slowest hundredth in a short run is stallholders who wait, unsigned, for takings.
+
 **From home.** Seven relays and two villages. Twenty pay at one moment and thirty more in five minutes:
 
 | | p50 / slowest | relays' seconds |
@@ -47,7 +60,7 @@ With turns by age the rush went from 161 / 641 s to 132 / 487.
 | Before | 2,219 / 4,104 | 255 |
 | Gathering by company, and listening first | 50 / 127 | 86 |
 
-One member's 30 wages went only from 72 / 923 s to 47 / 671. Their handset runs dry on eight chains of four and thirty showings.
+One member's 30 wages went only from 72 / 923 s to 47 / 671. A later build gave 33 / 477, and 37 / 352 for the burst. Their handset runs dry on eight chains of four and thirty showings.
 
 ## What failed, and wrong guesses
 
@@ -62,5 +75,7 @@ One member's 30 wages went only from 72 / 923 s to 47 / 671. Their handset runs 
 - **Several lanes for one ward.** A large market's six wards already fill its five channels. Lanes would help only a market whose wards are few or very unequal.
 - **One queue of single orders for each ward.** No queue in these runs passed ten minutes.
 - **A signature that covers the order before.** It would save the twin's bytes, but one witness with a different order there would spoil the whole batch.
+- **Merging batches at a witness.** Fifty payments from eight scattered places still take 39 minutes at p50, since their payers do not hear each other. Signatures add up, so the seat that
+  gets several small batches could vote on them as one. Each sender would then need the whole certificate.
 - **Chains of more than four,** which wages need. Four is in the certificate's format.
 - **Feedback by the relays' pace.** Spare is a level, and lags by up to an hour, so the interval is too short for the first twenty minutes and too long for the next forty.
