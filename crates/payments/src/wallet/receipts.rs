@@ -105,9 +105,8 @@ impl Receipts {
         if is_rush {
             self.list(turn.now, order, 0);
         }
-        let room = Address::Room(reading::room_for(batch, turn.charter));
-        for (at, repeats) in reading::turns(turn.now, batch, place, is_rush).zip(0..) {
-            self.readings.entry((at, room, repeats)).or_default().push(order);
+        for (after, repeats) in reading::turns(batch, place, is_rush).into_iter().zip(0..) {
+            self.readings.entry((turn.now + after, Address::Room(batch.ward), repeats)).or_default().push(order);
         }
     }
 
