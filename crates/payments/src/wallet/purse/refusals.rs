@@ -62,7 +62,9 @@ impl Refusals {
         let lacks_only_totals = undecided(turn, payer, till)
             .all(|it| payer.knows_terms_for(it.place, turn.charter) && !payer.may_refuse(it, turn.charter));
         let is_congested = turn.carrier.is_market_day() && !turn.are_relays_idle() || turn.is_any_jam_on();
-        let is_left_over = since.is_some_and(|at| bustle.visit.has_left_over(turn, at));
+        // One who is still in the square can hear that trade has ended.
+        let is_left_over =
+            !turn.carrier.is_in_square() && since.is_some_and(|at| bustle.visit.has_left_over(turn, at));
         let awaits_close = bustle.is_at_busy_market(turn)
             || is_left_over && turn.carrier.is_market_day() && has_large_market(turn, till.member);
         let query = self.query.get_or_insert(Query::from_try(turn.now, FIRST_TRY));
