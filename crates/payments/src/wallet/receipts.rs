@@ -106,7 +106,10 @@ impl Receipts {
             self.list(turn.now, order, 0);
         }
         for (after, repeats) in reading::turns(batch, place, is_rush).into_iter().zip(0..) {
-            self.readings.entry((turn.now + after, Address::Room(batch.ward), repeats)).or_default().push(order);
+            self.readings
+                .entry((turn.now + after, Address::Room(batch.ward), repeats))
+                .or_default()
+                .push(order);
         }
     }
 

@@ -55,6 +55,7 @@ impl Wallet {
     pub fn open_sale(&mut self, turn: &mut Turn, terms: SaleTerms) -> Option<Sale> {
         let purse = self.purse_of_mut(terms.seller).filter(|it| !it.payer.has_stood_down())?;
         let is_first = !core::mem::replace(&mut purse.till.has_sales, true);
+        purse.till.traded_at = Some(turn.now);
         let opened_on = turn.carrier.has_time().then(|| turn.date());
         let number = (terms.number_of_request())
             .or_else(|| {

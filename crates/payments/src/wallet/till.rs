@@ -33,7 +33,7 @@ use crate::parameters::checks::PROMPTED_GAP;
 use crate::rules::Seq;
 use crate::turn::{Turn, earliest};
 
-/// A member who was paid this lately is taken to have more customers coming.
+/// A member who has traded this lately is taken to have more customers coming.
 const TRADING_MEMORY: Duration = Duration::from_secs(3600);
 
 pub struct Till {
@@ -56,7 +56,8 @@ pub struct Till {
     /// Apart, so that questions from nearby never keep a certificate from its ward.
     shown_nearby: Showings,
     shown_to_wards: Showings,
-    paid_at: Option<Time>,
+    /// When it was last paid, or opened a sale.
+    pub(super) traded_at: Option<Time>,
     /// When a relay's question last began a check.
     prompted_at: Option<Time>,
 }
@@ -95,7 +96,7 @@ impl Till {
             unseen: Unseen::default(),
             shown_nearby: Showings::default(),
             shown_to_wards: Showings::default(),
-            paid_at: None,
+            traded_at: None,
             prompted_at: None,
         })
     }
@@ -162,7 +163,7 @@ impl Till {
     }
 
     pub fn is_trading(&self, now: Time) -> bool {
-        self.paid_at.is_some_and(|at| now.since(at) < TRADING_MEMORY)
+        self.traded_at.is_some_and(|at| now.since(at) < TRADING_MEMORY)
     }
 
     /// Stores whatever the certificate pays this member. Says whether it pays them anything.
@@ -359,7 +360,7 @@ impl Till {
         if drawer.archive_old(turn, &mut self.links) == Err(NeedsCheck) {
             self.checker.recheck(turn.now, Demand::Routine);
         }
-        self.paid_at = Some(turn.now);
+        self.traded_at = Some(turn.now);
         counted
     }
 

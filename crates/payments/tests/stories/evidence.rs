@@ -47,19 +47,19 @@ fn a_voucher_waits_for_the_end_of_a_rush_but_not_for_ever() {
         pay_in_turn(&mut exchange, &[ANN, BEN, CAT], 200);
         (1..12).for_each(|orders| announce(&mut exchange, ANN, 30 + orders));
         exchange.wait_s(1);
-        exchange.pay(VENDOR, DAN, 300);
+        let request = exchange.pay(VENDOR, DAN, 300);
         let is_done = |&second: &u64| {
             if second < rush_s && second.is_multiple_of(10) {
                 announce(&mut exchange, ANN, 40);
             }
             exchange.wait_s(1);
-            exchange.said.iter().any(|(.., it)| asks_voucher(it))
+            exchange.outcome(request) == Some(Completed)
         };
-        (0..3600).find(is_done).expect("it asks")
+        (0..3600).find(is_done).expect("it is paid")
     };
-    let (behind_short_rush, behind_endless_rush) = (wait(20), wait(3600));
-    assert!((20..behind_endless_rush).contains(&behind_short_rush), "{behind_short_rush}");
-    assert!(behind_endless_rush < 300, "{behind_endless_rush}");
+    let (behind_short_rush, behind_endless_rush) = (wait(200), wait(3600));
+    assert!((200..behind_endless_rush).contains(&behind_short_rush), "{behind_short_rush}");
+    assert!(behind_endless_rush < 900, "{behind_endless_rush}");
 }
 
 /// The seat has missed the second of five showings.
@@ -102,4 +102,14 @@ fn a_shopper_who_goes_home_with_a_payment_that_she_cannot_afford_asks_about_it_o
     (exchange.is_market_day, exchange.market) = (false, None);
     exchange.wait_s(600);
     assert_eq!(exchange.outcome(request), Some(Refused));
+}
+
+/// A handset that waits for its ward's answer hears no certificates.
+#[test]
+fn nor_does_a_stall_ask_as_a_large_market_opens() {
+    let mut exchange = large_market();
+    exchange.is_market_day = true;
+    exchange.pay(VENDOR, ANN, 1);
+    trade_for(&mut exchange, 600);
+    assert!(!exchange.said.iter().any(|(.., it)| asks_check(it)));
 }

@@ -7,8 +7,8 @@ use harrow_payments::message::{Message, Request};
 use harrow_payments::wallet::{PaidFor, SaleOpening};
 
 use crate::exchange::*;
-use crate::late_payments::{be_at_home, large_market};
-use crate::market::are_completed;
+use crate::late_payments::{be_at_home, large_market, trade_for};
+use crate::market::{are_completed, pay_in_turn};
 
 const HOUR: u64 = 3600;
 
@@ -89,4 +89,36 @@ fn questions_about_payments_that_there_are_not_keep_no_true_one_from_the_till() 
     let since = exchange.said.len();
     exchange.wait_s(4 * HOUR);
     assert!(!exchange.said[since..].iter().any(|(.., it)| asks_reissue(it)));
+}
+
+/// Ann's batch was certified as the stalls packed up, and its broadcast reached only her.
+fn left_with_the_certificate() -> (Exchange, RequestId) {
+    let mut exchange = large_market();
+    exchange.is_market_day = true;
+    exchange.lose(|_, to, _| to.handset() == handset(VENDOR).handset());
+    let requests = pay_in_turn(&mut exchange, &[BEN, ANN], 5);
+    trade_for(&mut exchange, 200);
+    be_at_home(&mut exchange, &[ANN, BEN]);
+    exchange.market = None;
+    exchange.wait_s(120);
+    exchange.heal();
+    exchange.said.clear();
+    exchange.is_market_day = false;
+    (exchange, requests[1])
+}
+
+/// The relays at home are busy, so during the market she would have waited for neighbours.
+#[test]
+fn after_the_close_a_payer_asks_at_once_and_the_till_fetches_only_its_own_payments() {
+    let (mut exchange, request) = left_with_the_certificate();
+    exchange.wait_s(HOUR / 3);
+    assert!(are_completed(&exchange, &[request]));
+    assert!(exchange.said.iter().any(|(.., it)| asks_reissue(it)));
+    assert!(!exchange.said.iter().any(|(_, to, _)| matches!(to, Address::HandsetAt { .. })), "it is at home");
+    assert!(
+        !exchange
+            .said
+            .iter()
+            .any(|(from, _, it)| *from == handset(ANN) && matches!(it, Message::Show { .. }))
+    );
 }
