@@ -57,8 +57,8 @@ fn a_voucher_waits_for_the_end_of_a_rush_but_not_for_ever() {
         };
         (0..3600).find(is_done).expect("it is paid")
     };
-    let (behind_short_rush, behind_endless_rush) = (wait(200), wait(3600));
-    assert!((200..behind_endless_rush).contains(&behind_short_rush), "{behind_short_rush}");
+    let (behind_short_rush, behind_endless_rush) = (wait(20), wait(3600));
+    assert!((20..behind_endless_rush).contains(&behind_short_rush), "{behind_short_rush}");
     assert!(behind_endless_rush < 900, "{behind_endless_rush}");
 }
 

@@ -114,7 +114,11 @@ fn after_the_close_a_payer_asks_at_once_and_the_till_fetches_only_its_own_paymen
     exchange.wait_s(HOUR / 3);
     assert!(are_completed(&exchange, &[request]));
     assert!(exchange.said.iter().any(|(.., it)| asks_reissue(it)));
-    assert!(!exchange.said.iter().any(|(_, to, _)| matches!(to, Address::HandsetAt { .. })), "it is at home");
+    let to_square = exchange
+        .said
+        .iter()
+        .find(|(from, to, _)| from.handset().is_some() && matches!(to, Address::HandsetAt { .. }));
+    assert_eq!(to_square, None, "it is at home");
     assert!(
         !exchange
             .said

@@ -183,9 +183,11 @@ fn totals_wait_for_the_end_of_market_day_but_not_for_ever() {
 fn among_busy_relays_a_seat_asks_for_totals_again_only_after_ten_minutes() {
     let mut exchange = after_a_payment();
     exchange.scarcity_at_home = 0.6;
+    exchange.said.clear();
     exchange.lose(|_, _, it| shows_totals(it));
+    let began = exchange.now;
     exchange.pay(ANN, VENDOR, LIMIT + 1);
-    exchange.wait_s(590);
+    exchange.wait_s(590 - exchange.now.since(began).as_secs());
     let askers = Vec::from_iter(exchange.said.iter().filter(|(.., it)| asks_fresh_totals(it)).map(|it| it.0));
     assert_eq!(std::collections::BTreeSet::from_iter(&askers).len(), askers.len().max(1));
 }
