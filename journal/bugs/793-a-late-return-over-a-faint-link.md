@@ -1,5 +1,5 @@
 # 793. A wiped relay behind a faint link can take hours to come back
-**State:** open. **Found by** `and_does_so_over_a_faint_link_whenever_it_starts`, once the crates were numbered 0.5.0.
+**State:** open, and rarer. **Found by** `and_does_so_over_a_faint_link_whenever_it_starts`, once the crates were numbered 0.5.0.
 
 ## How it showed
 Relays' reports carry the version, so the new number changed the simulation's luck. Of 360 starts, 19 lacked the amendment an hour after the wipe.
@@ -10,7 +10,9 @@ Only the slowest was traced. The link needs SF10, but the added relay sent the a
 The wiped relay had little airtime, and spent much of it on acks. Its later requests went at SF8 and were lost too. It then sent none for 111 minutes. Why it paused so long was not established.
 
 ## Fix
-None has been tried. A change to the choice of spreading factor or to the retries alters ordinary traffic, and there was no time to test one before the release.
+Two causes are mended. A missed ack was forgotten before the next try, so the rate never fell: each rate now has [a record](../text-roofline.md#behind-a-backlog).
+And the wiped relay's own questions left it 200 ms of airtime, where an ack at SF10 takes 290, so its peer sent each piece ten times and ran dry. Payments now leave 330 ms.
+In trials of those two, 4 of 720 starts were late, against 6 of 240 before. The wiped relay still spends most of its first ten minutes' airtime on a dead neighbour.
 
 ## Test
 In `crates/sim/tests/steward/reach.rs`, `and_does_so_over_a_faint_link_whenever_it_starts` is expected to fail. `and_does_so_over_a_faint_link_after_most_starts` holds the other 341 starts to the hour.
