@@ -10,9 +10,12 @@ Only the slowest was traced. The link needs SF10, but the added relay sent the a
 The wiped relay had little airtime, and spent much of it on acks. Its later requests went at SF8 and were lost too. It then sent none for 111 minutes. Why it paused so long was not established.
 
 ## Fix
-Two causes are mended. A missed ack was forgotten before the next try, so the rate never fell: each rate now has [a record](../text-roofline.md#behind-a-backlog).
-And the wiped relay's own questions left it 200 ms of airtime, where an ack at SF10 takes 290, so its peer sent each piece ten times and ran dry. Payments now leave 330 ms.
-In trials of those two, 4 of 720 starts were late, against 6 of 240 before. The wiped relay still spends most of its first ten minutes' airtime on a dead neighbour.
+One cause is mended. A missed ack was forgotten before the next try, so the rate never fell: each rate now has [a record](../text-roofline.md#behind-a-backlog).
+In a trial of that, 2 of 240 starts were late, against 6 before, which is too few to be sure of.
+
+Another is open. The wiped relay's own questions leave it 200 ms of airtime, where an ack at SF10 takes 290, so its peer sends each piece ten times and runs dry.
+With 330 ms kept, 4 of 720 starts were late. But a desk was then not ready half an hour after a cold start on one channel, so that was taken back.
+A reserve that follows the slowest ack that a relay has lately owed was not tried.
 
 ## Test
 In `crates/sim/tests/steward/reach.rs`, `and_does_so_over_a_faint_link_whenever_it_starts` is expected to fail. `and_does_so_over_a_faint_link_after_most_starts` holds the other 341 starts to the hour.

@@ -1,10 +1,7 @@
 //! What relays do so that less is sent twice.
 
-use harrow_base::Duration;
-use harrow_base::radio::Frame;
-use harrow_base::radio::SpreadingFactor::Sf10;
 use harrow_charter::SiteId;
-use harrow_charter::Urgency::{Payment, Text};
+use harrow_charter::Urgency::Text;
 use harrow_mesh::wire::{self, Hop};
 
 use crate::valley::*;
@@ -26,27 +23,6 @@ fn a_relay_leaves_a_rate_whose_acks_do_not_come() {
     });
     let repeats: usize = repeats.sum();
     assert!(repeats < 850, "{repeats} repeats of 200 texts");
-}
-
-#[test]
-fn a_dry_relay_keeps_enough_airtime_to_ack_at_the_slowest_rate() {
-    let far = with_link(with_link(with_link(survey(), 0, 1, Some(-12.0)), 0, 2, None), 1, WEST.0, None);
-    let is_acked_at_once = |&seed: &u64| {
-        let valley = &mut Valley::of(atlas_of(BAND, far.clone(), &HOMES), seed);
-        (0..400u16).for_each(|number| valley.send(0, address(ANN), Payment, &number.to_le_bytes()));
-        (0..400u16)
-            .for_each(|number| valley.send(0, address(ALF), Payment, &number.to_le_bytes().repeat(40)));
-        valley.run(600);
-        valley.send(1, address(0), Payment, b"question");
-        valley.run(60);
-        let is_ack = |&(at, node, ref frame): &(_, _, Frame)| {
-            let heard_at = valley.arrivals(0, b"question")[0].0;
-            (node, frame.tuning.sf) == (0, Sf10)
-                && (heard_at..heard_at + Duration::from_secs(1)).contains(&at)
-        };
-        valley.frames.iter().any(is_ack)
-    };
-    assert_eq!((0..40).filter(is_acked_at_once).count(), 40);
 }
 
 #[test]
