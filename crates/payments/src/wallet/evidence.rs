@@ -152,9 +152,10 @@ impl Evidence {
         self.has_more &= certificates > CERTIFICATES_MAX;
         if !is_whole {
             // The wards that can prove most come first, and as many are asked as it takes.
-            let mut unproven = self.unproven(till);
+            let unproven = |ward: WardId| till.drawers[ward.index()].at_least() - self.shown[&ward].total();
+            let mut unproven = BTreeSet::from_iter(others().map(|ward| (unproven(ward), ward)));
             let (mut lacking, mut is_vain) = (needed - total(&self.shown), false);
-            while let Some((gain, ward)) = unproven.pop().filter(|_| lacking > 0) {
+            while let Some((gain, ward)) = unproven.pop_last().filter(|it| it.0 > 0 && lacking > 0) {
                 let tries = self.vouchers.want(turn.now, ward, self.shown[&ward].total());
                 is_vain |= tries >= VAIN_TRIES;
                 lacking -= if tries >= VAIN_TRIES { 0 } else { gain };
@@ -178,31 +179,7 @@ impl Evidence {
                 Proof::Base => self.show_base(turn, home, &till.drawers[ward.index()]),
             }
         }
-        if is_whole && turn.carrier.is_in_crowd() && !turn.is_queueing() {
-            self.top_up(turn.now, till, total(&self.shown) - needed);
-        }
         is_whole
-    }
-
-    /// A stall that is spending its takings will go on. It has only so much `spare` that its ward knows of.
-    fn top_up(&mut self, now: Time, till: &Till, spare: i128) {
-        let takings = till.drawers.iter().flat_map(|drawer| drawer.held.values());
-        let (count, sum) =
-            takings.fold((0, 0), |(count, sum), it| (count + 1, sum + i128::from(it.taking.amount)));
-        let mean = sum / i128::max(count, 1);
-        if let Some((gain, ward)) = self.unproven(till).pop()
-            && spare < mean
-            && gain >= mean * TOP_UP_TAKINGS
-        {
-            self.vouchers.want(now, ward, self.shown[&ward].total());
-        }
-    }
-
-    /// What each other ward's voucher could add, least first.
-    fn unproven(&self, till: &Till) -> Vec<(i128, WardId)> {
-        let gains =
-            self.shown.iter().map(|(&ward, it)| (till.drawers[ward.index()].at_least() - it.total(), ward));
-        Vec::from_iter(BTreeSet::from_iter(gains.filter(|&(gain, _)| gain > 0)))
     }
 
     /// Whoever fetched the voucher has shown it to the member's ward. Says whether it proves more than was known.

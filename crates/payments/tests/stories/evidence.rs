@@ -2,43 +2,13 @@
 
 use harrow_charter::Address;
 use harrow_ledger::papers::{Record, Seats};
-use harrow_payments::message::{Message, Request, Want};
+use harrow_payments::message::{Message, Want};
 use harrow_payments::wallet::Outcome::{Completed, Refused};
 
 use crate::exchange::*;
 use crate::kinds::*;
 use crate::late_payments::{be_at_home, large_market, trade_for};
 use crate::market::{announce, market, pay_in_turn};
-
-fn asks_voucher(message: &Message) -> bool {
-    matches!(message, Message::Ask { request: Request::Voucher(_), .. })
-}
-
-/// Eight takings of 100, each in a certificate of its own. The stall spends the first.
-fn stall_that_has_begun_to_spend(mut exchange: Exchange) -> Exchange {
-    pay_in_turn(&mut exchange, &[ANN, BEN, CAT, DAN].repeat(2), 200);
-    let request = exchange.pay(VENDOR, CAT, 90);
-    exchange.wait_s(300);
-    assert_eq!(exchange.outcome(request), Some(Completed));
-    exchange
-}
-
-#[test]
-fn a_stall_that_spends_its_takings_has_the_next_proven_before_it_needs_them() {
-    let mut exchange = stall_that_has_begun_to_spend(market(0.0));
-    exchange.said.clear();
-    let request = exchange.pay(VENDOR, DAN, 700);
-    exchange.wait_s(300);
-    assert_eq!(exchange.outcome(request), Some(Completed));
-    assert!(!exchange.said.iter().any(|(.., it)| asks_voucher(it) || shows_voucher(it)));
-}
-
-#[test]
-fn it_fetches_nothing_ahead_of_need_away_from_a_market_or_among_queueing_relays() {
-    for exchange in [Exchange::new(), market(0.9)] {
-        assert!(!stall_that_has_begun_to_spend(exchange).said.iter().any(|(.., it)| asks_voucher(it)));
-    }
-}
 
 #[test]
 fn a_voucher_waits_for_the_end_of_a_rush_but_not_for_ever() {
