@@ -9,7 +9,7 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::{Keyed, Payer, Verdict};
 
-use super::shared_fence::has_large_market;
+use super::shared_fence::{has_large_market, is_in_large_crowd};
 use crate::message::Try;
 use crate::parameters::checks::CONGESTED_GAP;
 use crate::parameters::queries::BUSY_POLL;
@@ -65,7 +65,7 @@ impl Refusals {
         // One who is still in the square can hear that trade has ended.
         let is_left_over =
             !turn.carrier.is_in_square() && since.is_some_and(|at| bustle.visit.has_left_over(turn, at));
-        let awaits_close = bustle.is_at_busy_market(turn)
+        let awaits_close = spares_relays(turn, bustle)
             || is_left_over && turn.carrier.is_market_day() && has_large_market(turn, till.member);
         let query = self.query.get_or_insert(Query::from_try(turn.now, FIRST_TRY));
         let is_too_soon =
@@ -128,11 +128,17 @@ pub(in crate::wallet) fn awaits_witnesses(
     purchase: &Purchase,
     bustle: &Bustle,
 ) -> bool {
-    if !would_refuse(turn, payer, till, [purchase]) || bustle.is_at_busy_market(turn) {
+    if !would_refuse(turn, payer, till, [purchase]) || spares_relays(turn, bustle) {
         return false;
     }
     weigh_views(turn, payer, till);
     !payer.inquiry.is_announcement_answered()
+}
+
+/// A large market counts from its opening: no ward refreshes its totals then, and a stall that waits for an answer hears no
+/// certificates.
+fn spares_relays(turn: &Turn, bustle: &Bustle) -> bool {
+    bustle.is_at_busy_market(turn) || is_in_large_crowd(turn) && bustle.is_thronged(turn)
 }
 
 /// Whether one of these is barred or uncovered, by what the handset knows without its witnesses.
