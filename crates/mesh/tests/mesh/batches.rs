@@ -37,9 +37,11 @@ fn the_crowd_makes_the_copies_of_a_batch_in_its_aggregators_place() {
         assert!(submit(valley, round, 15).is_some());
         let deputies = BTreeSet::from_iter(copiers(valley).filter(|&node| node != RELAYS + round));
         assert!(deputies.len() <= 1, "one deputy is enough");
+        assert!(copiers(valley).all(|node| copiers(valley).filter(|&it| it == node).count() <= 3));
         own += copiers(valley).filter(|&node| node == RELAYS + round).count();
         by_deputies += copiers(valley).filter(|&node| node != RELAYS + round).count();
     }
+    assert!(by_deputies + own <= 3 * ROUNDS);
     assert!(by_deputies >= ROUNDS && own <= by_deputies / 8, "{by_deputies} and {own}");
 }
 
