@@ -143,6 +143,8 @@ async fn settling(stage: &Stage, mut played: mpsc::Receiver<NodeId>) {
         tokio::time::sleep(SETTLE_WAIT).await;
         calm_rounds += 1;
         for client in &clients {
+            // A resumed handset has its balances checked only once they are looked at. A relay has none.
+            client.balances().await.ok();
             if !client.status().await.is_ok_and(|status| status.settled) {
                 calm_rounds = 0;
                 break;

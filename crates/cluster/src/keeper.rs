@@ -160,7 +160,10 @@ impl Keeper {
             let Some(feed) = feed else {
                 self.look_for_held_soon();
                 self.mend_restored().await.ok();
-                if matches!(translate::confirm_held(&self.client).await, Ok(false)) && !self.is_restored() {
+                if matches!(translate::confirm_held(&self.client).await, Ok(false)) && !self.is_restored()
+                    // Its members see their balances too, which has them checked after a resumed start.
+                    && self.client.balances().await.is_ok()
+                {
                     self.held_look_at = None;
                 }
                 continue;

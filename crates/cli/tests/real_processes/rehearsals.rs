@@ -170,9 +170,9 @@ fn a_simulation_that_prints_broken_fails() {
 
 #[test]
 fn a_simulation_that_ends_with_a_node_unsettled_fails_and_still_writes_its_record() {
-    // A relay that has only just been switched on is still catching up, and has broken no promise.
+    // A relay that has only just been switched on, with no mark, is still catching up, and has broken no promise.
     let rehearsal = Rehearsal::of(&[(86_000.0, befall("off", "m1.w1")), (86_399.0, befall("on", "m1.w1"))]);
-    let mut sim = harrow(&["sim", "--stop", "86400", "--out"]);
+    let mut sim = harrow(&["sim", "--no-marks", "--stop", "86400", "--out"]);
     let played = sim.args(["run", "scenario"]).current_dir(rehearsal.0.path()).output().unwrap();
     let summary = String::from_utf8_lossy(&played.stdout);
     assert!(summary.contains("every promise was kept") && summary.contains("UNSETTLED"), "{summary}");
