@@ -170,3 +170,22 @@ fn a_recorded_answer_is_of_no_use_and_a_handset_that_hears_no_relay_says_that_it
     valley.run(HOUR_S);
     assert_eq!(valley.with(ANN, |mesh, now| mesh.troubles(now)).unwrap(), [harrow_mesh::Trouble::NoTime]);
 }
+
+/// A village whose relays were off asks all at once.
+#[test]
+fn a_relay_that_has_just_started_keeps_its_airtime_for_a_payment_while_handsets_ask_the_time() {
+    let valley = &mut Valley::new(0);
+    valley.lose_date(ANN);
+    valley.run(600);
+    let mut frames = valley.frames.iter().filter(|(_, node, _)| *node == ANN);
+    let (speaker, _, question) =
+        frames.find_map(|(.., it)| wire::open_time_question(&valley.atlas, &it.bytes)).unwrap();
+    valley.switch_off(0);
+    valley.switch_on(0);
+    valley.send(0, address(1), Payment, &[7; 100]);
+    for challenge in 0..60 {
+        valley.hear(0, &wire::seal_time_question(&valley.atlas, speaker, challenge, question), Sf7, 6.0);
+        valley.run(5);
+    }
+    assert!(valley.has(1, &[7; 100]));
+}
