@@ -60,3 +60,21 @@ With no mark the stall earns 6 ms a second. Its new customers' receipts take abo
 | No list until the stall has a full frame in hand. Acks of what came by relays never let it save that up | 2,861 |
 | New receipts in the bulletin too, and not read out | 313 |
 | The same, ahead of the backlog | 684 |
+
+## `real-day-failure`
+Its power cut also takes the clocks, so the marks are blank and gain it nothing. In valleys 5 and 6, four and five relays are off for 15 minutes, and lie on the far wards' way to the market.
+They come back with no airtime and earn 21.6 s in their first hour, for 36 and a reserve. Those wards' median payment then took over 10 minutes for one and a half to two hours, and the others' was back to normal within half an hour of the rain's end.
+
+One of them spent its first eleven minutes telling its village's handsets the time, before it could ask its peers anything. A dry relay with a payment waiting now answers one handset in 45 s.
+Valley 6, to 37,200 s, one run each:
+
+| | two of the four waking seats vote after | all four | unpaid at the stop |
+|---|--:|--:|--:|
+| Before | 15 min | 24 min | 2,229 |
+| After | 12 min | 17 min | 1,885 |
+
+What is left is the hour at 0.6% duty, which the rule of the burst sets, and comparisons that share that with forwarding. An FRAM, which a flat clock battery does not blank, would end both.
+
+## Found by the swarm
+`--deaths --marks`, seed 46 at the time, left an account stuck for good, and the mark had no part in it. One of five live seats held a chained vote. The recovered handset knew the number before only from the history, so it
+took the vote's paper for lapsed, and could neither finish that order nor rule it out. It now fetches that certificate.
