@@ -91,6 +91,17 @@ async fn an_image_of_the_whole_card_is_noticed() {
 }
 
 #[tokio::test]
+async fn and_a_keepers_word_that_it_was_only_moved_does_not_outweigh_the_mark() {
+    let board = Board::new(true).await;
+    let (put_back, word) = (board.image(), board.folder.path().join("moved-here"));
+    board.run(2).await;
+    put_back();
+    fs::write(&word, "").unwrap();
+    let last_notice = board.start().handle.ask(|turn| turn.store.last_notice()).await.unwrap();
+    assert!(last_notice > 1 && !word.exists());
+}
+
+#[tokio::test]
 async fn a_cut_between_the_commit_and_the_mark_loses_nothing_and_a_torn_mark_is_blank() {
     let board = Board::new(true).await;
     let device = board.device.as_ref().unwrap();
