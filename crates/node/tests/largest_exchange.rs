@@ -175,6 +175,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Departed { ticket: Ticket::of(&certificate.batch), queue: Queue::of(3.0) },
         Message::Missed { payer, seq },
         Message::Lacking { payer, seq },
+        Message::Unseen { payments: vec![(payer, seq)] },
         Message::WantReceipt { payer, seq, payee: payer },
         Message::AskHistory {
             query: HistoryQuery {
