@@ -39,6 +39,9 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [leases.md](leases.md) | A sale's number belongs to one life of one till | Yes |
 | [votes-behind-a-cut.md](votes-behind-a-cut.md) | A ward that is short of five casts no more votes | Yes |
 | [limits.md](limits.md) | Each limit, with an attempt to break its proof | Yes |
+| [marks.md](marks.md) | A mark outside the card lets a node resume | Yes |
+| [standing-orders.md](standing-orders.md) | A standing order pays a month once, and adds nothing to an order | Yes |
+| [waking-third-reading.md](waking-third-reading.md) | A third reading of the rule by which a ward wakes | For relays with no mark |
 
 ## A market's payments
 
@@ -61,6 +64,10 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [pacing.md](pacing.md) | Each ward is paced by its own queue, and a small market spends its spare airtime | Yes |
 | [late-payments.md](late-payments.md) | A payment finishes without its payer | Yes |
 | [growth.md](growth.md) | Four valleys end to end | A measurement. Payments between markets are still slow |
+| [where-the-time-goes.md](where-the-time-goes.md) | The median is the batch interval, and the tail waits for others | Each table is of the commit that it names |
+| [market-trials.md](market-trials.md) | Cheaper batches and shorter tags win. Witnesses by the market and two accounts lose | Yes |
+| [long-batches.md](long-batches.md) | A batch of several frames travels as erasure-coded parts | Yes |
+| [round-trip.md](round-trip.md) | Where a batch's round trip goes, and what shortened it | Yes |
 
 ## The mesh and texts
 
@@ -122,6 +129,9 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [books.md](books.md) | The desk keeps the exchange's books for good | Yes |
 | [idempotency-keys.md](idempotency-keys.md) | Every route is safe to repeat | Yes |
 | [steady-controls.md](steady-controls.md) | No control moves under a finger | Yes |
+| [pocket-store.md](pocket-store.md) | The pocket handset's store in flash | Yes |
+| [pocket-radio.md](pocket-radio.md) | Its SX1262 driver, and its two boards | Yes |
+| [cheaper-days.md](cheaper-days.md) | The simulator is built with link-time optimisation, and its profile is otherwise flat | Yes |
 
 ## Checks
 
