@@ -68,6 +68,9 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [market-trials.md](market-trials.md) | Cheaper batches and shorter tags win. Witnesses by the market and two accounts lose | Yes |
 | [long-batches.md](long-batches.md) | A batch of several frames travels as erasure-coded parts | Yes |
 | [round-trip.md](round-trip.md) | Where a batch's round trip goes, and what shortened it | Yes |
+| [one-controller.md](one-controller.md) | One curve sets the batch interval, and a payer signs at once | Yes |
+| [evidence.md](evidence.md) | What proving takings costs, and what did not make it cheaper | Yes |
+| [receipts.md](receipts.md) | A rush's receipts, and certificates after the close | Yes |
 
 ## The mesh and texts
 
@@ -93,6 +96,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [turnaround.md](turnaround.md) | Contention slots follow from a turnaround in the charter | Yes |
 | [preamble.md](preamble.md) | The preamble's length is part of the charter | Yes |
 | [texts-by-tenure.md](texts-by-tenure.md) | Texts are ordered by their handset's tenure | Yes |
+| [text-roofline.md](text-roofline.md) | The texts' roofline, the trials that fell short of it, and what rain costs | Yes |
 
 ## The second design
 

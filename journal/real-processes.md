@@ -181,3 +181,19 @@ So the wasted airtime is the likely cause, but that was not shown. `check_run.py
 
 **The question.** No run has had more than 1,000 processes. Do 3,070 keep up, end clean with three relays killed at the peak, and wait as long as the simulator says?
 It needs 32 cores that do nothing else.
+
+**The run.** At `3ae13f01`, once, on an AMD EPYC. It was `market-day-outage` in valley 5, cut to the 15 minutes round its rush, with the radios started 90 minutes before.
+Three relays were killed at the peak. Everybody, stallholders too, went home 8 to 18 minutes after the last payment, and the run ended four hours later. Trade was in real time, and the rest at speed 15.
+
+| | payments' p50 / p90 | in the rush | unpaid at the end, of 2,767 | texts' p50 |
+|---|---|---|--:|--:|
+| 3,070 processes | 100 / 2,119 s | 112 / 876 s | 68 | 554 s |
+| `sim`, seed 1 | 149 / 4,410 s | 169 / 1,891 s | 65 | 529 s |
+| seed 2 | 90 / 444 s | 106 / 402 s | 0 | 584 s |
+| seed 3 | 95 / 719 s | 113 / 602 s | 4 | 558 s |
+
+**They keep up, and agree with the simulator. Neither ends clean.** The processes were up in 39 s, in 27 GiB, and used an hour of processor time in all. In the real-time stretch 0.1% of deliveries were late, and outside it 32%.
+The air is one process, and 20 simulated days shared the machine for the last quarter of an hour.
+
+The cut made a hard case that no whole day has: the stalls leave while the rush's certificates are still on their way. In seed 1 the slowest had all been certified, and were missed by their payees for hours, at 4 relay seconds each.
+The reference checker found only what is pending, and the balances and audits that follow from that. Nearly every balance was unchecked at the end, since a resumed handset checks only when it is looked at, and the rehearsal did not look. It now does. [receipts.md](receipts.md) has what was done for late certificates.
