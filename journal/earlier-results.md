@@ -2,6 +2,32 @@
 
 [results.md](../docs/results.md) has the method, and the present figures.
 
+## With leases, and batches of one frame
+
+    harrow sim SCENARIO --out RUN
+
+`2ee61694`, one run each to noon on the next day. Valleys 5, 6 and 7 are the reference generator's, drawn with seeds 1, 2 and 3. Luck can move a p99 fivefold.
+Every payment is for a sale at the payee's till, if that is on. In all twelve runs every promise was kept, and every affordable payment was made.
+
+| day | payments' p50 / p90 / p99 | under 0.5.0 | texts' p50 / p90 | under 0.5.0 | relays' airtime, s | under 0.5.0 |
+|---|---|---|---|---|--:|--:|
+| `market-day`, valley 5 | 63 / 135 / 453 | 77 / 696 / 1,819 | 112 / 3,335 | 176 / 4,659 | 27,638 | 26,847 |
+| valley 6 | 72 / 205 / 921 | 75 / 411 / 2,079 | 152 / 5,608 | 201 / 6,848 | 27,606 | 28,250 |
+| valley 7 | 60 / 106 / 170 | 67 / 155 / 811 | 109 / 3,838 | 150 / 5,983 | 26,002 | 25,489 |
+| `real-day`, valley 5 | 71 / 143 / 389 | 89 / 657 / 1,429 | 755 / 7,542 | 1,101 / 10,548 | 33,795 | 34,961 |
+| valley 6 | 73 / 159 / 713 | 93 / 1,080 / 13,915 | 663 / 11,804 | 1,074 / 18,076 | 38,126 | 41,652 |
+| valley 7 | 61 / 117 / 215 | 73 / 511 / 1,280 | 400 / 8,461 | 620 / 10,976 | 32,551 | 33,916 |
+
+**A market that opens as its radios start is slower than under 0.5.0,** since its tills have no leases yet. After four hours `market-hour` had made 1,854 payments, against 2,428, in one run each. Both jam.
+
+### On real processes
+
+    harrow draw hour --day market-hour-warm-outage --seed 2
+    harrow cluster hour --out RUN --speed 15 --real-time 11628..11988
+
+That is 1,000 processes, with three relays killed as the rush begins. It was played once, shortly after `14b2ae41`, on 32 busy cores. All 5,429 affordable payments were made, in 75 / 152 / 329 s, and all 8,000 texts arrived.
+No promise was broken, but **one balance was still unchecked at the end.** Outside the rush 6% of deliveries were late, so the waits are not the radio's alone.
+
 ## 0.5.0
 
 `24ef712b`, one run each to noon on the next day, with the scenario's own seed. Every payment bears a sale's tag. Every affordable payment was made.
