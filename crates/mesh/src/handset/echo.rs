@@ -245,7 +245,11 @@ impl Echoes {
             |slot: Time| Stage::Waiting(slot, slot.min(now + SENSE_SLOTS * core.atlas.slot(task.sf)));
         match (task.stage, answer == Answer::Clear) {
             (Stage::Waiting(..), false) if task.rests > 0 => {
-                task.stage = Stage::Checking(now + task.sf.time_on_air(task.bytes.len() + Echo::MARK_BYTES))
+                // One copy in twelve is missed, so it waits for the second as well.
+                let copy =
+                    task.sf.time_on_air(task.bytes.len() + Echo::MARK_BYTES) + 4 * core.atlas.turnaround();
+                task.stage =
+                    Stage::Checking(now + copy * (task.copies_left - task.copies_spared).min(2).into())
             }
             (Stage::Waiting(..), false) => return true,
             (Stage::Scouting(wait), true) => task.stage = waiting(now + core.atlas.turnaround() + wait),
