@@ -136,7 +136,7 @@ fn after_a_relay_is_replaced_a_later_directory_proves_both_old_and_new_takings()
     scenario.appoint_steward(HandsetId(0), 0);
     let (stall, relay) = (scenario.handset_of(MemberId(0)), scenario.charter.witnesses(MemberId(0))[6]);
     let replace = Task::Amend(Change::Replace { relay, card: Card::of(&Secret::from_seed(&[1; 32])) });
-    let pranks = [(Time::from_secs(1800), stall, Prank::Task(0))].into();
+    let pranks = [(Time::from_secs(2700), stall, Prank::Task(0))].into();
     let mut simulation =
         Simulation::new(&scenario, Mischief { pranks, tasks: [replace].into(), ..Mischief::default() }, ());
     while simulation.now() < Time::from_secs(2 * 3600) {
