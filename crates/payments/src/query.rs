@@ -1,7 +1,7 @@
 //! The retry timer of one request to a ward.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, Urgency, WardId};
+use harrow_charter::{Address, WardId};
 use rand::seq::IteratorRandom;
 
 use crate::message::{Message, Request, Try};
@@ -99,11 +99,5 @@ impl Query {
 pub fn ask(turn: &mut Turn, ward: WardId, request: Request, attempt: Try) {
     let seat = attempt.left_out().others().iter().filter(|_| attempt.number > 0).choose(turn.dice);
     let to = seat.map_or(Address::Ward(ward), |seat| Address::Relay(turn.charter.ward(ward).seats[seat]));
-    // A check seldom finds money that a stall has not heard of, so among busy relays it gives way to the market's trade.
-    let gives_way = matches!(request, Request::Check(_)) && turn.carrier.is_in_crowd() && turn.is_queueing();
-    turn.send(
-        to,
-        if gives_way { Urgency::Text } else { attempt.urgency() },
-        &Message::Ask { ward, request, attempt },
-    );
+    turn.send(to, attempt.urgency(), &Message::Ask { ward, request, attempt });
 }
