@@ -21,6 +21,7 @@ async function recover(valley, ...options) {
 
 test("a sheet is previewed, a bad one pays nobody, and a good one pays each line once", async ({ valley }) => {
   const ada = await valley.open("Ada", "pay");
+  await expect(ada.getByRole("main").getByRole("link", { name: "Pay a sheet" }).first()).toBeVisible();
   await inspect(ada, "pay-ways");
   await follow(ada, "Pay a sheet");
   await ada.getByLabel("Name of this sheet").fill("Wages, March");
