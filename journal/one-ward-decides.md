@@ -57,4 +57,6 @@ With 70 relays a start cost the desk 5.2 s and the relays 70 s, and now costs 0.
 
 ## What is left
 - Numbers that are given up are filled one by one. With 37 of them, the relays had 31 amendments two hours later. A curb overtakes them, but a thaw does not.
+- In a jam a freeze takes 12 to 41 minutes to be decided, since the desk has no airtime in hand and asks again every ten minutes. Its urgent questions are classed as queries, so that its radio waits for the answer.
+  Over twelve moments in one jam that took the mean from 32 to 21 minutes, and the worst from 69 to 41. Classed as orders they gained nothing.
 - Repeats of an amendment's pieces still do not count against the desk's budget ([731](bugs/731-a-freeze-waits-for-airtime.md)).

@@ -383,7 +383,10 @@ impl Message {
     }
 
     pub(crate) fn to_parcel(&self, to: Address, urgency: Urgency) -> Parcel {
-        Parcel { to, urgency, class: Class::Plain, purpose: Purpose::Upkeep, bytes: self.to_bytes() }
+        // The desk's radio then stays where an urgent answer comes.
+        let is_asking = matches!((self, to), (Self::Question { .. } | Self::Circuit(_), Address::Relay(_)));
+        let class = if is_asking && urgency == Urgency::Payment { Class::Query } else { Class::Plain };
+        Parcel { to, urgency, class, purpose: Purpose::Upkeep, bytes: self.to_bytes() }
     }
 
     pub fn send(&self, turn: &mut Turn, to: Address, urgency: Urgency) {
