@@ -1,8 +1,10 @@
 //! What is in one sector of flash: a header, and then records. The second half of a sector repeats the first, so that
 //! a flipped bit loses nothing. Numbers have their little end first.
 //!
-//!     header = "HP" ‖ version:1 ‖ is_checkpoint:1 ‖ number:4 ‖ previous:4 ‖ previous_end:4 ‖ CRC-32:4
-//!     record = length:2 ‖ is_first:1 ‖ is_last:1 ‖ CRC-32:4 ‖ payload ‖ padding to four
+//! ```text
+//! header = "HP" ‖ version:1 ‖ is_checkpoint:1 ‖ number:4 ‖ previous:4 ‖ previous_end:4 ‖ CRC-32:4
+//! record = length:2 ‖ is_first:1 ‖ is_last:1 ‖ CRC-32:4 ‖ payload ‖ padding to four
+//! ```
 
 use alloc::vec::Vec;
 
