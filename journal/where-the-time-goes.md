@@ -91,3 +91,42 @@ It does not count writes. On a small processor a certificate's check would add a
 A payment's cost depends on where a run stops: valley 5 has 248 ms a quarter of an hour after the rush begins, and 329 ms for the day, which counts
 all but upkeep that the ledger sends until the last payer is told. Four draws of luck up to that first stop gave 244 to 255 ms, while the p99 went from 486 to 746 s. So CI
 guards the cost (`crates/sim/examples/rush_cost.rs`), with a margin of 8%.
+
+## After long batches, one controller and signing at once
+
+`aa61ca83`, with real signatures, one run each, in valleys that nothing was tuned on. The limit is counted as above. Each phase is over all of the day's payments.
+
+|  | `market-day` 11 | 12 | 13 | `real-day` 12 |
+|---|--:|--:|--:|--:|
+| The limit, p50 / p99 | 8 / 13 | 7.5 / 12 | 7 / 11 | 7.5 / 12 |
+| **p50 / p90 / p99 / last** |  |  |  |  |
+| Whole wait | 47 / 86 / 157 / 3380 | 45 / 78 / 135 / 3222 | 38 / 66 / 100 / 2955 | 49 / 89 / 132 / 9359 |
+| Unsigned | 0 / 0 / 11 / 3333 | 0 / 0 / 11 / 3199 | 0 / 0 / 7 / 2909 | 0 / 0 / 12 / 8936 |
+| Offering | 1 / 9 / 56 / 187 | 1 / 9 / 60 / 185 | 1 / 8 / 53 / 219 | 1 / 9 / 59 / 321 |
+| Gathering | 29 / 58 / 104 / 234 | 26 / 54 / 77 / 106 | 21 / 43 / 62 / 100 | 30 / 63 / 90 / 133 |
+| Queueing | 0 / 0 / 12 / 194 | 0 / 0 / 0 / 120 | 0 / 0 / 0 / 23 | 0 / 0 / 0 / 89 |
+| Way out | 5 / 13 / 27 / 82 | 4 / 11 / 26 / 69 | 4 / 11 / 19 / 48 | 4 / 12 / 24 / 1467 |
+| Votes | 2 / 7 / 14 / 76 | 2 / 7 / 18 / 163 | 2 / 6 / 15 / 69 | 3 / 8 / 19 / 57 |
+| Way back | 4 / 11 / 22 / 107 | 3 / 9 / 17 / 49 | 3 / 9 / 16 / 45 | 3 / 10 / 21 / 94 |
+| Broadcast | 1 / 2 / 8 / 15 | 0 / 2 / 7 / 15 | 0 / 2 / 7 / 15 | 0 / 2 / 15 / 15 |
+| Missed | 0 / 0 / 0 / 1327 | 0 / 0 / 0 / 1098 | 0 / 0 / 0 / 1246 | 0 / 0 / 0 / 9190 |
+| **The slowest 1%: their longest phase** |  |  |  |  |
+| Unsigned | 17% | 26% | 22% | 40% |
+| Offering | 10% | 25% | 49% | 27% |
+| Gathering | 56% | 3% | 19% | 15% |
+| Queueing | 5% | 1% | 0% | 0% |
+| Way out | 1% | 14% | 1% | 2% |
+| Votes | 0% | 24% | 1% | 0% |
+| Way back | 9% | 0% | 0% | 12% |
+| Missed | 3% | 7% | 7% | 2% |
+| They waited behind the payer's own | 14% | 21% | 21% | 36% |
+| They were submitted more than once | 4% | 27% | 4% | 7% |
+| **The ten busiest relays: sending / a payment lacks airtime / it awaits an ack / a text lacks airtime** |  |  |  |  |
+| The rush | 1.2% / 0.0% / 6.9% / 82.5% | 1.6% / 0.0% / 6.2% / 92.2% | 1.5% / 0.0% / 4.6% / 93.9% | 1.4% / 0.0% / 3.8% / 94.8% |
+| Steady trade | 0.8% / 0.0% / 2.7% / 94.6% | 0.8% / 0.0% / 2.6% / 93.8% | 0.8% / 0.0% / 1.9% / 96.2% | 0.9% / 0.9% / 1.9% / 95.1% |
+
+The median is five to seven times the limit, and the p99 nine to twelve times. The queue at the market has gone from these days.
+
+**What stands in the way.** Gathering is still over half of the mean wait. A batch still costs about 3 s against a bound of 1.8 s ([round-trip.md](round-trip.md)), and the busiest relays hold a text for want of airtime
+over nine tenths of the time, so a shorter interval is paid for by the texts. Offers now take nearly a minute at p99, and they still have one lane for each ward.
+`real-day` 11, with a p99 of 938 s, and the forked valley, which jams, were not traced. To ten minutes after the close, that valley left 6,210 payments unpaid, and 6,725 under 0.5.0.
