@@ -2,7 +2,7 @@
 
 import { get, post } from "../shared/api.js";
 import { h, sentence, show } from "../shared/dom.js";
-import { plural } from "../shared/format.js";
+import { plural } from "../shared/phrases.js";
 import { valleyMap } from "./map.js";
 import { phones } from "./phones.js";
 

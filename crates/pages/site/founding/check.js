@@ -2,8 +2,8 @@
 
 import { get } from "../shared/api.js";
 import { h, sentence, theirs } from "../shared/dom.js";
-import { plural } from "../shared/format.js";
 import { drawMap } from "../shared/map.js";
+import { plural } from "../shared/phrases.js";
 import { link } from "../shared/shell.js";
 import { next, obstacles, plan } from "./plan.js";
 

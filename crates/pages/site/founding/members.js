@@ -3,8 +3,9 @@
 import { post, withQuery } from "../shared/api.js";
 import { action, announce, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { withDraft } from "../shared/drafts.js";
-import { money, plural, readMoney } from "../shared/format.js";
+import { money, readMoney } from "../shared/format.js";
 import { search } from "../shared/names.js";
+import { plural } from "../shared/phrases.js";
 import { go, link, wake } from "../shared/shell.js";
 import { importer, previewForm, summaryOf } from "../shared/sheets.js";
 import { change, foundedNote, next, ofKind, plan } from "./plan.js";

@@ -2,8 +2,9 @@
 
 import { post } from "../shared/api.js";
 import { action, announce, badge, choice, field, form, h, show, showEach, svg, theirs } from "../shared/dom.js";
-import { plainDigits, plural } from "../shared/format.js";
+import { plainDigits } from "../shared/format.js";
 import { SHAPES, steadyMap } from "../shared/map.js";
+import { plural } from "../shared/phrases.js";
 import { importer } from "../shared/sheets.js";
 import { change, foundedNote, next, obstacles, ofKind, plan } from "./plan.js";
 

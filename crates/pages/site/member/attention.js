@@ -4,7 +4,8 @@
 
 import { get } from "../shared/api.js";
 import { action, h, showEach, theirs } from "../shared/dom.js";
-import { money, plural } from "../shared/format.js";
+import { money } from "../shared/format.js";
+import { plural, rich, t } from "../shared/phrases.js";
 import { link, wake } from "../shared/shell.js";
 import { me } from "./me.js";
 import { isFinal } from "./payment.js";
@@ -25,10 +26,10 @@ const hasFailedToCancel = (payment) =>
 
 /** @param {Payment} payment */
 function warning({ id, payee, amount, waiting }) {
-  const [href, what] = [link("payment", { id }), [`${money(amount)} to `, theirs(payee)]];
-  if (waiting === "confirmation") return h("a.note.waiting", { href }, what, " is held. Say whether you still want to pay it.");
+  const [href, what] = [link("payment", { id }), [rich`${money(amount)} to ${theirs(payee)}`]];
+  if (waiting === "confirmation") return h("a.note.waiting", { href }, rich`${what} is held. Say whether you still want to pay it.`);
   return h("div.stack", {},
-    h("a.note.bad", { href }, what, " could not be cancelled, and is paid. If you have settled up some other way, ask them for it back."),
+    h("a.note.bad", { href }, rich`${what} could not be cancelled, and is paid. If you have settled up some other way, ask them for it back.`),
     dismissal(id));
 }
 
@@ -38,14 +39,14 @@ async function monthlyChores() {
   const [{ to_pay }, orders] = await Promise.all([get("/v1/bills"), get("/v1/standing-orders")]);
   const refused = orders.map(({ instalments }) => instalments[0]?.payment).filter((it) => it?.state === "refused" && !read().includes(it.id));
   return [
-    ...(to_pay.length ? [["bills", `You have ${plural(to_pay.length, "bill")} to pay: ${money(to_pay.reduce((sum, { owed }) => sum + owed, 0))}.`]] : []),
-    ...(orders.some(({ paused }) => paused) ? [["standing", "Your standing orders are paused. Say which you still want."]] : []),
-    ...refused.map(({ id, amount }) => ["standing", `A standing order’s ${money(amount)} was refused, and is not tried again. Pay it by hand.`, String(id)]),
+    ...(to_pay.length ? [["bills", t`You have ${plural(to_pay.length, "bill")} to pay: ${money(to_pay.reduce((sum, { owed }) => sum + owed, 0))}.`]] : []),
+    ...(orders.some(({ paused }) => paused) ? [["standing", t`Your standing orders are paused. Say which you still want.`]] : []),
+    ...refused.map(({ id, amount }) => ["standing", t`A standing order’s ${money(amount)} was refused, and is not tried again. Pay it by hand.`, String(id)]),
   ];
 }
 
 /** @param {number} id */
-const dismissal = (id) => action("I have read this", () => {
+const dismissal = (id) => action(t`I have read this`, () => {
   localStorage.setItem(readKey(), JSON.stringify([...read(), id]));
   wake();
 }, ".plain");

@@ -4,6 +4,7 @@
 import { freshId, get, post } from "../shared/api.js";
 import { action, field, form, h, showEach, theirs } from "../shared/dom.js";
 import { money, readMoney } from "../shared/format.js";
+import { rich, t } from "../shared/phrases.js";
 import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { personRow, time } from "./me.js";
@@ -16,23 +17,23 @@ import { startOfFirstTry } from "./tries.js";
 
 /** @param {Bill} bill */
 const toPay = ({ payee, sale, owed, note, at_s }) =>
-  personRow(link("pay", { payee, amount: money(owed), note, sale }), payee, [time(at_s), note && [" · ", theirs(note)]], h("span.sum", {}, `Pay ${money(owed)}`));
+  personRow(link("pay", { payee, amount: money(owed), note, sale }), payee, [time(at_s), note && [" · ", theirs(note)]], h("span.sum", {}, t`Pay ${money(owed)}`));
 
 /** @param {Sent} bill */
 const sentRow = ({ id, customer, amount, owed, note, at_s, may_be_paid, order_from }) =>
   h("li", {}, h("div.row", {},
-    h("div.grow", {}, h("strong", {}, theirs(customer)), h("span.sum", {}, money(owed), owed < amount && ` of ${money(amount)}`),
-      h("small.wraps", {}, time(at_s), note && [" · ", theirs(note)], may_be_paid ? " · may be paid: look in your statement" : order_from && " · a payment is on its way")),
-    h("div.end", {}, action("Withdraw", () => post(`/v1/sales/${id}/cancel`).then(wake), ".danger.small"))));
+    h("div.grow", {}, h("strong", {}, theirs(customer)), h("span.sum", {}, money(owed), owed < amount && t` of ${money(amount)}`),
+      h("small.wraps", {}, time(at_s), note && [" · ", theirs(note)], may_be_paid ? t` · may be paid: look in your statement` : order_from && t` · a payment is on its way`)),
+    h("div.end", {}, action(t`Withdraw`, () => post(`/v1/sales/${id}/cancel`).then(wake), ".danger.small"))));
 
 export function bills() {
-  const owed = h("ul.rows.statement", { "aria-label": "To pay", "data-empty": "You have no bill to pay." });
-  const sent = h("ul.rows", { "aria-label": "Sent", "data-empty": "None is waiting." });
+  const owed = h("ul.rows.statement", { "aria-label": t`To pay`, "data-empty": t`You have no bill to pay.` });
+  const sent = h("ul.rows", { "aria-label": t`Sent`, "data-empty": t`None is waiting.` });
   return {
-    title: "Bills",
+    title: t`Bills`,
     back: link("pay"),
     tab: "pay",
-    body: [h("h2", {}, "To pay"), owed, h("h2", {}, "Sent, and not paid"), sent, h("a.button", { href: link("bill") }, "Send a bill")],
+    body: [h("h2", {}, t`To pay`), owed, h("h2", {}, t`Sent, and not paid`), sent, h("a.button", { href: link("bill") }, t`Send a bill`)],
     async refresh() {
       const found = await get("/v1/bills");
       showEach(owed, found.to_pay, toPay);
@@ -46,10 +47,10 @@ export function bills() {
  * @param {{ id?: string, customer?: string }} values
  */
 export function bill({ id, customer }) {
-  const frame = { title: "Send a bill", back: link("bills"), tab: "pay" };
+  const frame = { title: t`Send a bill`, back: link("bills"), tab: "pay" };
   if (!id || !customer) {
     const fresh = freshId();
-    return { ...frame, ...directory("Who is to pay it?", ["customers", "texted"], (/** @type {string} */ name) => link("bill", { id: fresh, customer: name })) };
+    return { ...frame, ...directory(t`Who is to pay it?`, ["customers", "texted"], (/** @type {string} */ name) => link("bill", { id: fresh, customer: name })) };
   }
   const send = async (/** @type {Record<string, string>} */ { amount, note }) => {
     await post("/v1/bills", { id: Number(id), customer, amount: readMoney(amount), note, start: await startOfFirstTry("sale tries", id) });
@@ -58,9 +59,9 @@ export function bill({ id, customer }) {
   return {
     ...frame,
     body: form(send,
-      h("p", {}, h("strong", {}, theirs(customer)), " will get a text with a button to pay it. It stays until it is paid, or you withdraw it."),
-      field("Amount", { name: "amount", class: "figure", inputmode: "decimal", placeholder: "0.00", autofocus: true }),
-      field("What is it for?", { name: "note", maxlength: 100 }),
-      h("button.large", {}, "Send the bill")),
+      h("p", {}, rich`${h("strong", {}, theirs(customer))} will get a text with a button to pay it. It stays until it is paid, or you withdraw it.`),
+      field(t`Amount`, { name: "amount", class: "figure", inputmode: "decimal", placeholder: "0.00", autofocus: true }),
+      field(t`What is it for?`, { name: "note", maxlength: 100 }),
+      h("button.large", {}, t`Send the bill`)),
   };
 }

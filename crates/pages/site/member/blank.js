@@ -3,10 +3,12 @@
 
 import { get, post, save } from "../shared/api.js";
 import { action, field, form, h, sentence, theirs } from "../shared/dom.js";
+import { listOf, rich, t } from "../shared/phrases.js";
 import { link } from "../shared/shell.js";
 import { wordsField } from "../shared/words.js";
 import { enter, newPinFields, withOnePin } from "./door.js";
 import { joiningSteps } from "./joining.js";
+import { languagePicker } from "./language.js";
 
 const START_WAIT_MS = 200;
 
@@ -18,32 +20,33 @@ function turnTo(heading, ...parts) {
 }
 
 const choice = (label, onclick) => h("button.plain", { onclick }, label);
-const back = () => choice("Start again", welcome);
+const back = () => choice(t`Start again`, welcome);
 
 function chosen(name, file) {
-  if (!file.size) throw new Error(`${name}: ${file.name ? "that file is empty: choose another" : "choose the file first"}`);
+  if (!file.size) throw new Error(`${name}: ${file.name ? t`that file is empty: choose another` : t`choose the file first`}`);
   return file;
 }
 
-const file = () => choice("The steward gave me a file", () => askCharter());
+const file = () => choice(t`The steward gave me a file`, () => askCharter());
 const joining = joiningSteps({ turnTo, ways: { back, file }, finish: startAsNewcomer });
 
 async function welcome() {
   const applied = await get("/v1/joining");
-  turnTo("This handset is blank. What brings you to it?",
-    applied && h("button", { onclick: () => joining.resume(applied) }, "Go on joining as ", theirs(applied.name)),
-    h(applied ? "button.plain" : "button", { onclick: joining.apply }, "I want to join"),
-    choice("I lost my handset", () => askWords([])),
-    choice("I already have recovery words", () => askWords([])),
-    choice("My handset was stolen", moveAccount),
-    file());
+  turnTo(t`This handset is blank. What brings you to it?`,
+    applied && h("button", { onclick: () => joining.resume(applied) }, rich`Go on joining as ${theirs(applied.name)}`),
+    h(applied ? "button.plain" : "button", { onclick: joining.apply }, t`I want to join`),
+    choice(t`I lost my handset`, () => askWords([])),
+    choice(t`I already have recovery words`, () => askWords([])),
+    choice(t`My handset was stolen`, moveAccount),
+    file(),
+    languagePicker());
 }
 
 function moveAccount() {
   const submit = async (typed) => askCharter((await post("/v1/recovery/move", typed)).slip);
-  turnTo("Shut the thief out",
-    h("p", {}, "First ask the steward to freeze your key. Then your recovery words make a slip, with which the steward moves your account to a new key."),
-    form(submit, wordsField("Recovery words"), h("button", {}, "Make the slip")), back());
+  turnTo(t`Shut the thief out`,
+    h("p", {}, t`First ask the steward to freeze your key. Then your recovery words make a slip, with which the steward moves your account to a new key.`),
+    form(submit, wordsField(t`Recovery words`), h("button", {}, t`Make the slip`)), back());
 }
 
 function askCharter(slip) {
@@ -52,23 +55,23 @@ function askCharter(slip) {
     if (applied?.admitted) joining.resume(applied);
     else carryOn(door);
   }
-  const copy = slip && field("Your slip", { class: "slip", rows: 5, readonly: true, onfocus: (event) => event.target.select() },
-    "The steward needs all of it. There is nothing secret in it.");
+  const copy = slip && field(t`Your slip`, { class: "slip", rows: 5, readonly: true, onfocus: (event) => event.target.select() },
+    t`The steward needs all of it. There is nothing secret in it.`);
   copy?.querySelector("textarea").append(slip);
-  turnTo(slip ? "Take this to the steward" : "The steward’s file", copy,
-    slip && choice("Save the slip", () => save("slip.txt", new Blob([slip]))),
-    form(submit, field("Charter file", { name: "charter", type: "file" }, "It is called charter.bin."), h("button", {}, "Continue")),
+  turnTo(slip ? t`Take this to the steward` : t`The steward’s file`, copy,
+    slip && choice(t`Save the slip`, () => save("slip.txt", new Blob([slip]))),
+    form(submit, field(t`Charter file`, { name: "charter", type: "file" }, t`It is called charter.bin.`), h("button", {}, t`Continue`)),
     back());
 }
 
 function askWords(members, leavers = []) {
   const missing = members.filter((own) => !own.has_pin).map((own) => own.member);
   const submit = async (typed) => carryOn(await post("/v1/recovery/words", withOnePin(typed)));
-  turnTo("Put your account on this handset",
-    leavers.length && h("p.note", {}, theirs(leavers.join(" and ")), " has left the exchange, so those words serve only to open a backup."),
-    missing.length && h("p.note", {}, "Thank you. Now ", theirs(missing.join(" and ")), ", who shared the handset, can do the same, here or later under More."),
-    form(submit, wordsField("Recovery words"), newPinFields(), h("button", {}, "Continue")),
-    members.length ? choice("Go on without them", () => askBackup(members)) : back());
+  turnTo(t`Put your account on this handset`,
+    leavers.length && h("p.note", {}, rich`${theirs(listOf(leavers))} has left the exchange, so those words serve only to open a backup.`),
+    missing.length && h("p.note", {}, rich`Thank you. Now ${theirs(listOf(missing))}, who shared the handset, can do the same, here or later under More.`),
+    form(submit, wordsField(t`Recovery words`), newPinFields(), h("button", {}, t`Continue`)),
+    members.length ? choice(t`Go on without them`, () => askBackup(members)) : back());
 }
 
 async function boot(backup, first = false) {
@@ -91,13 +94,13 @@ async function startAsNewcomer(door, pin) {
 }
 
 function askBackup(members) {
-  turnTo("Do you have a backup?",
-    h("p", {}, "Welcome, ", theirs(members.filter((own) => own.has_pin).map((own) => own.member).join(" and ")), ". Your money does not depend on one. It brings back old texts, notes and receipts."),
+  turnTo(t`Do you have a backup?`,
+    h("p", {}, rich`Welcome, ${theirs(listOf(members.filter((own) => own.has_pin).map((own) => own.member)))}. Your money does not depend on one. It brings back old texts, notes and receipts.`),
     form(({ backup }) => start(chosen("backup", backup)),
-      field("Backup file", { name: "backup", type: "file", accept: ".harrow" }, "An old one is safe to use."), h("button", {}, "Restore it")),
-    action("Go on without a backup", () => start(new Blob()), ".plain"),
-    action("This is my first handset", () => start(new Blob(), true), ".plain"),
-    choice("Add someone else’s words", () => askWords(members)));
+      field(t`Backup file`, { name: "backup", type: "file", accept: ".harrow" }, t`An old one is safe to use.`), h("button", {}, t`Restore it`)),
+    action(t`Go on without a backup`, () => start(new Blob()), ".plain"),
+    action(t`This is my first handset`, () => start(new Blob(), true), ".plain"),
+    choice(t`Add someone else’s words`, () => askWords(members)));
 }
 
 const carryOn = ({ members, leavers }) => (members.length && members.every((own) => own.has_pin) ? askBackup : askWords)(members, leavers);
@@ -111,7 +114,7 @@ async function resume(household) {
 
 /** `amendments` comes from the steward's code, when the phone's camera has opened it. */
 export async function blank(household, { amendments }) {
-  const refused = (error) => turnTo("That code did not work", h("p.problem", {}, sentence(error)), choice("Go back", () => resume(household)));
+  const refused = (error) => turnTo(t`That code did not work`, h("p.problem", {}, sentence(error)), choice(t`Go back`, () => resume(household)));
   await (amendments ? joining.takeWelcome(amendments).catch(refused) : resume(household));
-  return { title: "A new handset", body: step };
+  return { title: t`A new handset`, body: step };
 }

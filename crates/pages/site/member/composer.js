@@ -5,6 +5,7 @@ import { freshId, get, post } from "../shared/api.js";
 import { withCounter } from "../shared/counter.js";
 import { form, h, icon, sentence, showEach } from "../shared/dom.js";
 import { draft, keepDraft, withDraft } from "../shared/drafts.js";
+import { t } from "../shared/phrases.js";
 import { wake } from "../shared/shell.js";
 import { me } from "./me.js";
 
@@ -27,8 +28,8 @@ export function composer(name) {
   const [queueKey, tryKey] = [`queue of ${key}`, `try of ${key}`];
   /** @returns {Text[]} */
   const queue = () => draft(queueKey) ?? [];
-  const waiting = h("ul.unsent", { "aria-label": "Not sent yet" });
-  const drawQueue = () => showEach(waiting, queue().map(({ body }) => body), (/** @type {string} */ body) => h("li", { dir: "auto" }, body));
+  const waiting = h("ul.unsent", { "aria-label": t`Not sent yet` });
+  const drawQueue = () => showEach(waiting, queue().map(({ body }) => body), (/** @type {string} */ body) => h("li", { dir: "auto", "data-label": t`Not sent yet: ` }, body));
   /** @param {Text[]} texts */
   function setQueue(texts) {
     const sealed = keepDraft(queueKey, texts.length ? texts : undefined);
@@ -103,8 +104,8 @@ export function composer(name) {
     event.preventDefault();
     element.requestSubmit();
   };
-  const box = h("textarea", { name: "body", rows: 1, "aria-label": "Message", placeholder: "Message", autofocus: true, dir: "auto", onkeydown });
-  const element = form(send, waiting, h("div.composer", {}, box, h("button", { "aria-label": "Send" }, icon(SEND))));
+  const box = h("textarea", { name: "body", rows: 1, "aria-label": t`Message`, placeholder: t`Message`, autofocus: true, dir: "auto", onkeydown });
+  const element = form(send, waiting, h("div.composer", {}, box, h("button", { "aria-label": t`Send` }, icon(SEND))));
   const problem = element.querySelector(".problem");
   withDraft(key, element);
   withCounter(TEXT_BYTES_MAX, element);

@@ -2,8 +2,8 @@
 
 import { get, post } from "../shared/api.js";
 import { action, field, h, show, showEach } from "../shared/dom.js";
-import { plural } from "../shared/format.js";
 import { isCalled, search } from "../shared/names.js";
+import { plural, t } from "../shared/phrases.js";
 import { wasLeft } from "./door.js";
 import { me, personRow } from "./me.js";
 
@@ -14,20 +14,20 @@ const NAMES_SHOWN_MAX = 30;
  * `linkTo(name)` is where picking a name leads, and Enter picks the first.
  */
 export function directory(label, dealings, linkTo) {
-  const rows = h("ul.rows", { "data-empty": "No member has that name." });
+  const rows = h("ul.rows", { "data-empty": t`No member has that name.` });
   const tally = h("small", { role: "status" });
   const asked = h("p.note", { role: "status" });
   let [names, recent, typed] = [[], new Set(), ""];
 
   const ask = async () => {
     await post("/v1/directory/refresh");
-    asked.textContent = "Any new members will appear here within a few minutes.";
+    asked.textContent = t`Any new members will appear here within a few minutes.`;
   };
-  const newcomers = action("Ask the network for new members", ask, ".plain");
+  const newcomers = action(t`Ask the network for new members`, ask, ".plain");
   function find() {
     const found = search(names, typed);
-    showEach(rows, found.slice(0, NAMES_SHOWN_MAX), (name) => personRow(linkTo(name), name, recent.has(name) && "Recent"));
-    show(tally, found.length, (count) => [plural(count, "member"), count > NAMES_SHOWN_MAX && ". Type more of the name to see the rest."]);
+    showEach(rows, found.slice(0, NAMES_SHOWN_MAX), (name) => personRow(linkTo(name), name, recent.has(name) && t`Recent`));
+    show(tally, found.length, (count) => [plural(count, "member"), count > NAMES_SHOWN_MAX && t`. Type more of the name to see the rest.`]);
     // A near match may hide that the member who is meant has only just joined.
     newcomers.hidden = found.length > 0 && (!typed.trim() || isCalled(found[0], typed));
   }
@@ -40,7 +40,7 @@ export function directory(label, dealings, linkTo) {
     const isOwn = isCalled(me.name, typed) && search([...names, me.name], typed)[0] === me.name;
     if (key === "Enter" && !isOwn) rows.querySelector("a")?.click();
   }
-  const box = field(label, { type: "search", placeholder: "Search by name", autofocus: true, oninput, onkeydown });
+  const box = field(label, { type: "search", placeholder: t`Search by name`, autofocus: true, oninput, onkeydown });
   return {
     body: [box, rows, tally, newcomers, asked],
     async refresh() {

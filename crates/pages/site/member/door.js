@@ -3,8 +3,10 @@
 import { post } from "../shared/api.js";
 import { field, form, h, theirs } from "../shared/dom.js";
 import { draftsSealed } from "../shared/drafts.js";
+import { t } from "../shared/phrases.js";
 import { link, wake } from "../shared/shell.js";
 import { wordsField } from "../shared/words.js";
+import { languagePicker } from "./language.js";
 import { avatar } from "./me.js";
 
 const IDLE_MS = 5 * 60_000;
@@ -15,13 +17,13 @@ export const pinField = (label, name, more = {}, hint = null) =>
   field(label, { name, type: "password", inputmode: "numeric", maxlength: 12, ...more }, hint);
 
 export const newPinFields = () => [
-  pinField("New PIN", "new_pin", {}, "From 4 to 12 digits."),
-  pinField("New PIN again", "again"),
+  pinField(t`New PIN`, "new_pin", {}, t`From 4 to 12 digits.`),
+  pinField(t`New PIN again`, "again"),
 ];
 
 /** What was typed, without the second copy of the PIN. */
 export function withOnePin({ again, ...typed }) {
-  if (again !== typed.new_pin) throw new Error("again: the two PINs differ: type the same one twice");
+  if (again !== typed.new_pin) throw new Error(`again: ${t`the two PINs differ: type the same one twice`}`);
   return typed;
 }
 
@@ -84,26 +86,26 @@ export function door({ exchange, members }) {
   };
   const greet = (member) => h("div.person", {}, avatar(member), h("h2", {}, theirs(member)));
   const other = (label, onclick) => h("button.plain", { onclick }, label);
-  const someoneElse = () => members.length > 1 && other("Someone else", who);
+  const someoneElse = () => members.length > 1 && other(t`Someone else`, who);
 
   const choosePin = (member, ...proof) => turnTo(greet(member),
-    form((typed) => enter("/v1/pin", { member, ...withOnePin(typed) }), proof, newPinFields(), h("button", {}, "Set PIN")),
+    form((typed) => enter("/v1/pin", { member, ...withOnePin(typed) }), proof, newPinFields(), h("button", {}, t`Set PIN`)),
     someoneElse());
 
   const askPin = (member) => turnTo(greet(member),
-    form(({ pin }) => enter("/v1/unlock", { member, pin }), pinField("PIN", "pin", { autofocus: true }), h("button", {}, "Unlock")),
-    other("I forgot my PIN", () => choosePin(member, wordsField("Your recovery words"))),
+    form(({ pin }) => enter("/v1/unlock", { member, pin }), pinField(t`PIN`, "pin", { autofocus: true }), h("button", {}, t`Unlock`)),
+    other(t`I forgot my PIN`, () => choosePin(member, wordsField(t`Your recovery words`))),
     someoneElse());
 
   const pick = ({ member, has_pin }) =>
-    has_pin ? askPin(member) : choosePin(member, h("p", {}, "Choose a PIN, so that only you can read your texts and spend your money."),
-      members.length > 1 && wordsField("Your recovery words"));
+    has_pin ? askPin(member) : choosePin(member, h("p", {}, t`Choose a PIN, so that only you can read your texts and spend your money.`),
+      members.length > 1 && wordsField(t`Your recovery words`));
 
-  const who = () => turnTo(h("h2", {}, "Who is it?"),
+  const who = () => turnTo(h("h2", {}, t`Who is it?`),
     ...members.map((own) => h("button.plain.who", { onclick: () => pick(own) }, avatar(own.member), theirs(own.member))));
 
   if (members.length > 1) who();
   else pick(members[0]);
-  const comfort = h("small", {}, "Texts and payments still arrive while the handset is locked.");
-  return { title: exchange, body: [step, comfort, h("a", { href: link("lost") }, "I lost my handset")] };
+  const comfort = h("small", {}, t`Texts and payments still arrive while the handset is locked.`);
+  return { title: exchange, body: [step, comfort, h("a", { href: link("lost") }, t`I lost my handset`), languagePicker()] };
 }

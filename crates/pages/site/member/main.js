@@ -4,6 +4,7 @@
 import { LOCKED, UNPAIRED, get, post } from "../shared/api.js";
 import { h, sentence, theirs } from "../shared/dom.js";
 import { unsealDrafts } from "../shared/drafts.js";
+import { rich, t } from "../shared/phrases.js";
 import { rest, run, wake } from "../shared/shell.js";
 import { bill, bills } from "./bills.js";
 import { blank } from "./blank.js";
@@ -35,11 +36,11 @@ const NEWS_WAIT_S = 2;
 const BREATH_MS = 200;
 
 const TABS = [
-  { view: "home", label: "Home", icon: "M3 11l9-8 9 8M5 10v10h5v-6h4v6h5V10" },
-  { view: "texts", label: "Texts", icon: "M4 5h16v11H10l-6 4z" },
-  { view: "pay", label: "Pay", icon: "M3 6h18v12H3zM3 10h18M7 14.5h3" },
-  { view: "till", label: "Till", icon: "M3 9l2-5h14l2 5zM5 9v11h14V9M9 20v-6h6v6" },
-  { view: "more", label: "More", icon: "M4 6h16M4 12h16M4 18h16" },
+  { view: "home", label: t`Home`, icon: "M3 11l9-8 9 8M5 10v10h5v-6h4v6h5V10" },
+  { view: "texts", label: t`Texts`, icon: "M4 5h16v11H10l-6 4z" },
+  { view: "pay", label: t`Pay`, icon: "M3 6h18v12H3zM3 10h18M7 14.5h3" },
+  { view: "till", label: t`Till`, icon: "M3 9l2-5h14l2 5zM5 9v11h14V9M9 20v-6h6v6" },
+  { view: "more", label: t`More`, icon: "M4 6h16M4 12h16M4 18h16" },
 ];
 
 let fetchedNotice;
@@ -97,7 +98,7 @@ async function start() {
     delete sessionStorage.member;
     delete sessionStorage.draft_key;
     sessionStorage.seller = sessionStorage.shown = me.name;
-    return run({ views: { till, ask, sale, code }, corner: h("span", {}, "For ", theirs(me.name)), refresh: fetchTakings, onRefusal });
+    return run({ views: { till, ask, sale, code }, corner: h("span", {}, rich`For ${theirs(me.name)}`), refresh: fetchTakings, onRefusal });
   }
   if (reached) Object.assign(sessionStorage, await post("/v1/unlock"));
   const own = household.members.find(({ member }) => member === sessionStorage.member);
@@ -109,7 +110,7 @@ async function start() {
   // The till’s day ends at this phone’s midnight. If the handset cannot note that now, the next page will tell it.
   post("/v1/zone", { zone: ZONE }).catch(() => {});
   await unsealDrafts();
-  const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
+  const corner = own.has_pin && h("button.small.lock", { onclick: lock }, t`Lock`);
   const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund, bills, bill, standing, order, wages };
   return run({ views: { ...views, ...householdViews, more, meanings, pin, admit, phones, invite, unpair, upgrade, lost, recovering, shelves }, tabs: TABS, corner, refresh, pause, onRefusal });
 }

@@ -3,6 +3,7 @@
 import { download, get } from "../shared/api.js";
 import { badge, h, theirs } from "../shared/dom.js";
 import { shortNumber, when } from "../shared/format.js";
+import { t } from "../shared/phrases.js";
 
 const AVATAR_HUES = [210, 265, 330, 20, 190, 300];
 
@@ -36,17 +37,17 @@ export function avatar(name) {
 /** A line of a list: who, with a little under their name, and something at the end. */
 export const personRow = (href, name, below, ...end) =>
   h("li", {}, h("a.row", { href }, avatar(name),
-    h("span.grow", {}, h("strong", {}, theirs(name || "A new member")), below && h("small", {}, below)),
+    h("span.grow", {}, h("strong", {}, theirs(name || t`A new member`)), below && h("small", {}, below)),
     h("span.end", {}, end)));
 
 const BADGES = {
-  pending: ["waiting", "Pending"],
-  held: ["waiting", "Held"],
-  completed: ["good", "Paid"],
-  refused: ["bad", "Refused"],
-  released: ["quiet", "Cancelled"],
-  unreceipted: ["quiet", "Paid, not confirmed"],
-  lapsed: ["quiet", "Too old to trace"],
+  pending: ["waiting", t`Pending`],
+  held: ["waiting", t`Held`],
+  completed: ["good", t`Paid`],
+  refused: ["bad", t`Refused`],
+  released: ["quiet", t`Cancelled`],
+  unreceipted: ["quiet", t`Paid, not confirmed`],
+  lapsed: ["quiet", t`Too old to trace`],
 };
 
 export const stateBadge = (state) => badge(...BADGES[state]);
@@ -56,4 +57,4 @@ export const verdict = (tone, heading, ...below) =>
   h(`div.verdict.${tone}`, {}, h("span.sign", { "aria-hidden": "true" }), h("h2", {}, heading), below);
 
 /** The stall and its customer see the same few digits, large enough to compare across a counter. */
-export const saleNumber = (number) => number != null && h("p.sale-number", {}, `Sale ${shortNumber(number)}`);
+export const saleNumber = (number) => number != null && h("p.sale-number", {}, t`Sale ${shortNumber(number)}`);

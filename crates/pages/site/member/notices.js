@@ -3,6 +3,7 @@
 
 import { get } from "../shared/api.js";
 import { h, showEach, theirs } from "../shared/dom.js";
+import { t } from "../shared/phrases.js";
 import { link } from "../shared/shell.js";
 import { me, time } from "./me.js";
 
@@ -17,11 +18,11 @@ const DUES = /^Dues from (\d{4}-\d\d): (\d{1,13}\.\d\d) a month to (.+)$/;
 /** @param {string} body */
 function duesLink(body) {
   const [, first_month, amount, payee] = body.match(DUES) ?? [];
-  return payee && payee !== me.name && h("a.button.small.dues", { href: link("order", { payee, amount, note: "Dues", first_month }) }, "Pay them by standing order");
+  return payee && payee !== me.name && h("a.button.small.dues", { href: link("order", { payee, amount, note: t`Dues`, first_month }) }, t`Pay them by standing order`);
 }
 
 /** @param {Notice} notice */
-export const notice = ({ body, issued_s }) => h("p.note", {}, h("small", {}, `From the steward, ${time(issued_s)}`), h("br"), theirs(body), duesLink(body));
+export const notice = ({ body, issued_s }) => h("p.note", {}, h("small", {}, t`From the steward, ${time(issued_s)}`), h("br"), theirs(body), duesLink(body));
 
 /**
  * An age that changes at each look would have the notice drawn, and read aloud, again.
@@ -44,9 +45,9 @@ const row = ({ body, issued_s }) =>
   h("li", {}, h("div.row", {}, h("div.grow", {}, h("span.wraps", {}, theirs(body)), h("small", {}, time(issued_s)), duesLink(body))));
 
 export function notices() {
-  const list = h("ul.rows", { "data-empty": "No notices yet." });
+  const list = h("ul.rows", { "data-empty": t`No notices yet.` });
   return {
-    title: "Notices",
+    title: t`Notices`,
     back: link("home"),
     tab: "home",
     body: list,

@@ -4,6 +4,7 @@ import { freshId, post, unanswered } from "../shared/api.js";
 import { withCounter } from "../shared/counter.js";
 import { field, form, h, theirs } from "../shared/dom.js";
 import { duration, money, readMoney, shortNumber } from "../shared/format.js";
+import { t } from "../shared/phrases.js";
 import { go, link } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { avatar, me } from "./me.js";
@@ -11,7 +12,7 @@ import { paymentsTo } from "./paid.js";
 import { sumOf } from "./sale.js";
 import { startOfFirstTry } from "./tries.js";
 
-const OTHER_WAYS = { bills: "Bills", standing: "Standing orders", wages: "Pay a sheet" };
+const OTHER_WAYS = { bills: t`Bills`, standing: t`Standing orders`, wages: t`Pay a sheet` };
 const NOTE_BYTES_MAX = 200;
 /** A payment like one made this lately is more likely a slip than a second purchase. */
 const REPEAT_S = 10 * 60;
@@ -23,16 +24,16 @@ const greet = (payee) => h("div.person", {}, avatar(payee), h("h2", {}, theirs(p
 /** The request's id is in the address, so neither a second tap nor a reload can pay again. */
 function toConfirm({ payee, amount, note, sale }, options) {
   const hundredths = readMoney(amount);
-  if (!hundredths) throw new Error("amount: enter what is to be paid");
-  if (payee === me.name) throw new Error("That is you. Go back, and pick whom to pay.");
+  if (!hundredths) throw new Error(`amount: ${t`enter what is to be paid`}`);
+  if (payee === me.name) throw new Error(t`That is you. Go back, and pick whom to pay.`);
   go("confirm", { id: freshId(), payee, amount: hundredths, note, sale }, options);
 }
 
 export function pay({ payee, amount = "", note = "", sale, changing }) {
   if (!payee) {
-    const { body, refresh } = directory("Who do you want to pay?", ["paid", "texted"], (name) => link("pay", { payee: name }));
+    const { body, refresh } = directory(t`Who do you want to pay?`, ["paid", "texted"], (name) => link("pay", { payee: name }));
     const ways = Object.entries(OTHER_WAYS).map(([view, label]) => h("a.button.plain.small", { href: link(view) }, label));
-    return { title: "Pay", body: [h("div.ways", {}, ways), body], refresh };
+    return { title: t`Pay`, body: [h("div.ways", {}, ways), body], refresh };
   }
   try {
     if (!changing) toConfirm({ payee, amount, note, sale }, { replace: true });
@@ -40,13 +41,13 @@ export function pay({ payee, amount = "", note = "", sale, changing }) {
     // No amount came with the link, or no sound one, so the member types it.
   }
   return {
-    title: "Pay",
+    title: t`Pay`,
     back: link("pay"),
     body: [greet(payee), form((typed) => toConfirm({ payee, sale, ...typed }),
-      field("Amount", { name: "amount", class: "figure", inputmode: "decimal", placeholder: "0.00", value: amount, autofocus: true },
-        `You have ${money(me.account.room)} left to spend.${sale ? " A smaller amount leaves the rest of the sale unpaid." : ""}`),
-      withCounter(NOTE_BYTES_MAX, field("Note", { name: "note", value: note, maxlength: NOTE_BYTES_MAX }, "Optional. You and they see it, and nobody else.")),
-      h("button", {}, "Continue"))],
+      field(t`Amount`, { name: "amount", class: "figure", inputmode: "decimal", placeholder: "0.00", value: amount, autofocus: true },
+        t`You have ${money(me.account.room)} left to spend.` + (sale ? t` A smaller amount leaves the rest of the sale unpaid.` : "")),
+      withCounter(NOTE_BYTES_MAX, field(t`Note`, { name: "note", value: note, maxlength: NOTE_BYTES_MAX }, t`Optional. You and they see it, and nobody else.`)),
+      h("button", {}, t`Continue`))],
   };
 }
 
@@ -61,9 +62,9 @@ async function repeatsOf({ id, payee, amount, sale }) {
     (made.state === "pending" || (["completed", "unreceipted"].includes(made.state) && (now_s - made.keyed_s < REPEAT_S || (sale != null && made.sale === sale)))));
   const forSale = others.filter((made) => sale != null && made.sale === sale && !["refused", "released"].includes(made.state));
   const count = new Set([...twins, ...forSale]).size;
-  if (twins[0]?.state === "pending") return { count, words: "The same payment is already pending. If you go on, you pay twice." };
-  if (twins[0]) return { count, words: `You paid them the same amount ${duration(now_s - twins[0].keyed_s)} ago. If you go on, you pay again.` };
-  return { count, words: count ? `You have already put ${money(sumOf(forSale))} towards this sale. The till shows what is left to pay.` : "" };
+  if (twins[0]?.state === "pending") return { count, words: t`The same payment is already pending. If you go on, you pay twice.` };
+  if (twins[0]) return { count, words: t`You paid them the same amount ${duration(now_s - twins[0].keyed_s)} ago. If you go on, you pay again.` };
+  return { count, words: count ? t`You have already put ${money(sumOf(forSale))} towards this sale. The till shows what is left to pay.` : "" };
 }
 
 export async function confirm(values) {
@@ -83,9 +84,9 @@ export async function confirm(values) {
     return isNews;
   };
 
-  const wait = h("p.note.waiting", { hidden: true }, "Please wait. The handset may be asking a relay for news from the steward, which takes up to 20 seconds.");
+  const wait = h("p.note.waiting", { hidden: true }, t`Please wait. The handset may be asking a relay for news from the steward, which takes up to 20 seconds.`);
   const submit = async () => {
-    if (await refresh()) throw new Error("Nothing was paid by that tap, since another payment has just been made. Read the note above.");
+    if (await refresh()) throw new Error(t`Nothing was paid by that tap, since another payment has just been made. Read the note above.`);
     const timer = setTimeout(() => (wait.hidden = false), PATIENCE_MS);
     try {
       await post("/v1/payments", { ...order, start: await startOfFirstTry("tries", id) });
@@ -97,20 +98,20 @@ export async function confirm(values) {
   };
   const back = link("pay", { payee, amount: money(amount), note, sale, changing: 1 });
   return {
-    title: "Check and pay",
+    title: t`Check and pay`,
     back,
     tab: "pay",
     refresh,
     body: [
-      h("div.card.centred", {}, h("span.soft", {}, "You are paying"), h("p.figure", {}, money(amount)), greet(payee), note && h("p", {}, theirs(note)),
-        sale != null && h("small", {}, `Sale ${shortNumber(sale)}`)),
+      h("div.card.centred", {}, h("span.soft", {}, t`You are paying`), h("p.figure", {}, money(amount)), greet(payee), note && h("p", {}, theirs(note)),
+        sale != null && h("small", {}, t`Sale ${shortNumber(sale)}`)),
       warning,
-      frozen && h("p.note.bad", {}, "The steward has frozen your key, so this will probably be refused. Ask them to thaw it, or to move your account to a new one."),
-      checked && !frozen && amount > room && h("p.note.waiting", {}, `That is more than the ${money(room)} that you have left, so it will probably be refused.`),
-      form(submit, h("button.large", {}, `Pay ${money(amount)}`)),
+      frozen && h("p.note.bad", {}, t`The steward has frozen your key, so this will probably be refused. Ask them to thaw it, or to move your account to a new one.`),
+      checked && !frozen && amount > room && h("p.note.waiting", {}, t`That is more than the ${money(room)} that you have left, so it will probably be refused.`),
+      form(submit, h("button.large", {}, t`Pay ${money(amount)}`)),
       wait,
-      h("a.button.plain", { href: back }, "Change"),
-      h("small", {}, "Once it is paid, only they can give it back."),
+      h("a.button.plain", { href: back }, t`Change`),
+      h("small", {}, t`Once it is paid, only they can give it back.`),
     ],
   };
 }

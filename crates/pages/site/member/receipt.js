@@ -3,11 +3,12 @@
 import { download, freshId, get, post } from "../shared/api.js";
 import { action, field, form, h, show, theirs } from "../shared/dom.js";
 import { money, readMoney } from "../shared/format.js";
+import { listOf, rich, t } from "../shared/phrases.js";
 import { go, link } from "../shared/shell.js";
 import { me, personRow, stateBadge, time, verdict } from "./me.js";
 import { receiptLink, sumOf } from "./sale.js";
 
-const MAY_BE_REFUNDED = "This may have been refunded already: the handset has lost the record of some of your payments. Ask the customer, and pay them by name if it is still owed.";
+const MAY_BE_REFUNDED = t`This may have been refunded already: the handset has lost the record of some of your payments. Ask the customer, and pay them by name if it is still owed.`;
 
 /** The till's line for a payment, which says what else has come for its sale. It is empty if the till has none. */
 async function tillLine({ payer, seq }) {
@@ -16,11 +17,11 @@ async function tillLine({ payer, seq }) {
 }
 
 const aboutSale = ({ for_sale, payments, over, was_cancelled, refundable }) => for_sale != null && [
-  h("p", {}, payments.length > 1 ? `It is one of ${payments.length} payments for sale ${for_sale}, which come to ${money(sumOf(payments))}.` : `It is for sale ${for_sale}.`),
-  payments.length > 1 && h("ul.rows", { "aria-label": "Payments for this sale" },
+  h("p", {}, payments.length > 1 ? t`It is one of ${payments.length} payments for sale ${for_sale}, which come to ${money(sumOf(payments))}.` : t`It is for sale ${for_sale}.`),
+  payments.length > 1 && h("ul.rows", { "aria-label": t`Payments for this sale` },
     payments.map((made) => personRow(receiptLink(made.customer, made.seq), made.customer, null, h("span.sum", {}, money(made.amount))))),
-  over > 0 && h("p.note", {}, `You hold ${money(over)} more than that sale’s price.`),
-  was_cancelled && refundable > 0 && h("p.note.waiting", {}, "That sale had been cancelled, or had lapsed. If they did not get the goods, refund it."),
+  over > 0 && h("p.note", {}, t`You hold ${money(over)} more than that sale’s price.`),
+  was_cancelled && refundable > 0 && h("p.note.waiting", {}, t`That sale had been cancelled, or had lapsed. If they did not get the goods, refund it.`),
 ];
 
 export async function receipt(which) {
@@ -28,23 +29,23 @@ export async function receipt(which) {
   const refunding = h("div.stack");
   const drawRefund = ({ refunds, refundable, may_be_refunded }) => [
     amount > refundable + sumOf(refunds) && refund_of == null && payer !== me.name &&
-      h("p.note", {}, `${money(amount - refundable - sumOf(refunds))} was refunded from another handset.`),
-    refunds.map((made) => h("a.card.row", { href: link("payment", { id: made.id }) }, h("span.grow", {}, `Refund of ${money(made.amount)}`), stateBadge(made.state))),
-    may_be_refunded ? h("p.note", {}, MAY_BE_REFUNDED) : refundable > 0 && h("a.button.danger", { href: link("refund", which) }, "Refund"),
+      h("p.note", {}, t`${money(amount - refundable - sumOf(refunds))} was refunded from another handset.`),
+    refunds.map((made) => h("a.card.row", { href: link("payment", { id: made.id }) }, h("span.grow", {}, t`Refund of ${money(made.amount)}`), stateBadge(made.state))),
+    may_be_refunded ? h("p.note", {}, MAY_BE_REFUNDED) : refundable > 0 && h("a.button.danger", { href: link("refund", which) }, t`Refund`),
   ];
   return {
-    title: "Receipt",
+    title: t`Receipt`,
     back: link("till"),
     tab: "till",
     body: [
-      verdict(...(recovered ? ["quiet", "An earlier payment"] : ["good", refund_of == null ? "Paid to you" : "Refunded to you"]), h("p.figure", {}, money(amount)),
-        h("p", {}, "by ", h("strong", {}, theirs(payer)), recovered ? ", from before this handset started. It is not in the day’s total." : ` · ${time(made_s ?? received_s)}`),
-        made_s == null && stamped_s != null && h("p", {}, `It reached you late. Its certificate is dated ${time(stamped_s)}.`)),
+      verdict(...(recovered ? ["quiet", t`An earlier payment`] : ["good", refund_of == null ? t`Paid to you` : t`Refunded to you`]), h("p.figure", {}, money(amount)),
+        h("p", {}, rich`by ${h("strong", {}, theirs(payer))}`, recovered ? t`, from before this handset started. It is not in the day’s total.` : ` · ${time(made_s ?? received_s)}`),
+        made_s == null && stamped_s != null && h("p", {}, t`It reached you late. Its certificate is dated ${time(stamped_s)}.`)),
       note && h("p.note.wraps", {}, theirs(note)),
       aboutSale(await tillLine({ payer, seq })),
-      h("p.soft", {}, `It is final. The witnesses at ${new Intl.ListFormat("en").format(signers)} signed it.`),
-      action("Save the receipt", () => download(`receipt-${payer}-${seq}.json`, "/v1/receipt", which), ".plain"),
-      h("small", {}, "The saved file proves the payment. The steward can check it for anyone."),
+      h("p.soft", {}, t`It is final. The witnesses at ${listOf(signers)} signed it.`),
+      action(t`Save the receipt`, () => download(`receipt-${payer}-${seq}.json`, "/v1/receipt", which), ".plain"),
+      h("small", {}, t`The saved file proves the payment. The steward can check it for anyone.`),
       refunding,
     ],
     refresh: async () => show(refunding, await get("/v1/receipt", which), drawRefund),
@@ -63,14 +64,14 @@ export async function refund({ id: given, ...which }) {
     go("payment", { id }, { replace: true });
   };
   return {
-    title: "Refund",
+    title: t`Refund`,
     back: link("receipt", which),
     tab: "till",
     body: given && form(submit,
-      h("p", {}, h("strong", {}, theirs(payer)), ` paid you ${money(amount)}`, refundable < amount && `, of which ${money(refundable)} is left to refund`,
-        ". A refund is a payment back to them, and cannot be undone."),
-      field("Amount to refund", { name: "amount", class: "figure", inputmode: "decimal", value: money(Math.min(over || refundable, refundable)) },
-        over > 0 && over < refundable && "This is what came over the sale’s price."),
-      h("button.large", {}, "Pay the refund")),
+      h("p", {}, rich`${h("strong", {}, theirs(payer))} paid you ${money(amount)}`, refundable < amount && t`, of which ${money(refundable)} is left to refund`,
+        t`. A refund is a payment back to them, and cannot be undone.`),
+      field(t`Amount to refund`, { name: "amount", class: "figure", inputmode: "decimal", value: money(Math.min(over || refundable, refundable)) },
+        over > 0 && over < refundable && t`This is what came over the sale’s price.`),
+      h("button.large", {}, t`Pay the refund`)),
   };
 }

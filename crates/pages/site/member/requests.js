@@ -3,6 +3,7 @@
 
 import { h } from "../shared/dom.js";
 import { money, readMoney } from "../shared/format.js";
+import { t } from "../shared/phrases.js";
 import { link } from "../shared/shell.js";
 import { me, stateBadge, time } from "./me.js";
 
@@ -27,7 +28,7 @@ export const isRequest = ({ progress, body }) => !progress && REQUEST.test(body)
  */
 export function standingOf({ body, at_s, written_s }, heard, payments) {
   const [, price, note, sale] = body.match(REQUEST) ?? [];
-  const [amount, now_s, isBill] = [readMoney(price), me.account.now_s, body.startsWith("Bill")];
+  const [amount, now_s, isBill] = [readMoney(price), me.account.now_s, body.startsWith(t`Bill`)];
   const standing = payments.filter(({ state }) => ["pending", "completed", "unreceipted"].includes(state));
   // Tills of 0.5.0 and before drew numbers again, so a payment from long before the request may be another sale's.
   const isFromBefore = (/** @type {Made} */ made) => made.keyed_s < at_s && at_s <= now_s;
@@ -37,7 +38,7 @@ export function standingOf({ body, at_s, written_s }, heard, payments) {
   const byOthers = Math.max(0, ...heard.map((words) => words.match(OTHERS_PAID)).map((it) => (it?.[2] === sale ? readMoney(it[1]) : 0)));
   return {
     note, sale, given,
-    owed: heard.includes(`Cancelled: do not pay ${price} (sale ${sale})`) ? 0 : Math.max(0, amount - given - byOthers),
+    owed: heard.includes(t`Cancelled: do not pay ${price} (sale ${sale})`) ? 0 : Math.max(0, amount - given - byOthers),
     hasLapsed: !isBill && now_s - (written_s ?? at_s) > SALE_LIFE_S,
     state: parts.find((made) => made.amount === amount && !isFromBefore(made))?.state,
     earlier_s: forSale.findLast((made) => made.amount === amount && isFromBefore(made))?.keyed_s,
@@ -52,11 +53,11 @@ export function standingOf({ body, at_s, written_s }, heard, payments) {
  */
 export function answer(payee, { note, sale, given, owed, hasLapsed, state, earlier_s, byName_s }) {
   if (state) return stateBadge(state);
-  const button = h("a.button", { href: link("pay", { payee, amount: money(owed), note, sale }) }, `Pay ${money(owed)}`);
+  const button = h("a.button", { href: link("pay", { payee, amount: money(owed), note, sale }) }, t`Pay ${money(owed)}`);
   return [
-    earlier_s != null && h("small", {}, `You paid a sale with this number and sum before this request came (${time(earlier_s)}).`),
-    given > 0 && h("small", {}, `Your payments for this sale come to ${money(given)}.`),
-    owed > 0 && byName_s != null && h("small.undelivered", {}, `You have paid them this sum by name since (${time(byName_s)}). That may have settled it.`),
-    owed > 0 && (hasLapsed ? h("small", {}, "This request has lapsed. If you still owe it, pay them by name.") : button),
+    earlier_s != null && h("small", {}, t`You paid a sale with this number and sum before this request came (${time(earlier_s)}).`),
+    given > 0 && h("small", {}, t`Your payments for this sale come to ${money(given)}.`),
+    owed > 0 && byName_s != null && h("small.undelivered", {}, t`You have paid them this sum by name since (${time(byName_s)}). That may have settled it.`),
+    owed > 0 && (hasLapsed ? h("small", {}, t`This request has lapsed. If you still owe it, pay them by name.`) : button),
   ];
 }

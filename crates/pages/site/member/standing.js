@@ -4,6 +4,7 @@
 import { get, post } from "../shared/api.js";
 import { action, choice, field, form, h, showEach, theirs } from "../shared/dom.js";
 import { dateOf, money, monthAt, monthCount, readMoney } from "../shared/format.js";
+import { dateLocales, rich, t } from "../shared/phrases.js";
 import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { me, stateBadge } from "./me.js";
@@ -16,13 +17,13 @@ import { me, stateBadge } from "./me.js";
 
 const FRAME = { back: link("standing"), tab: "pay" };
 const [MONTHS_AHEAD, INSTALMENTS_SHOWN] = [36, 3];
-const PAUSED = "Your account has been restored, or used on another handset, so you may have stopped or changed this since. It pays nothing until you keep it.";
+const PAUSED = t`Your account has been restored, or used on another handset, so you may have stopped or changed this since. It pays nothing until you keep it.`;
 
 /** @param {string} date */
 const monthName = (date) => monthAt(monthCount(date))[1];
 
 /** @param {string} date */
-const dayName = (date) => new Date(`${date}T12:00`).toLocaleDateString([], { dateStyle: "long" });
+const dayName = (date) => new Date(`${date}T12:00`).toLocaleDateString(dateLocales(), { dateStyle: "long" });
 
 /** @param {Instalment} instalment */
 const instalmentRow = ({ month, payment: { id, amount, state, waiting } }) =>
@@ -34,20 +35,20 @@ function card({ id, payee, amount, note, last_month, next, paused, instalments }
   const tell = (/** @type {string} */ word) => () => post(`/v1/standing-orders/${id}/${word}`).then(wake);
   return h("section.card", { "aria-label": `${payee} ${note}` },
     h("p.spread", {}, h("strong", {}, theirs(payee), note && [" · ", theirs(note)]), h("span.sum", {}, money(amount))),
-    paused ? [h("p.note.waiting", {}, PAUSED), action("Keep it", tell("keep"))]
-      : h("small", {}, next ? `Next on ${dayName(next)}${last_month ? `, until ${monthName(last_month)}` : ""}.` : "It has made its last payment."),
+    paused ? [h("p.note.waiting", {}, PAUSED), action(t`Keep it`, tell("keep"))]
+      : h("small", {}, !next ? t`It has made its last payment.` : last_month ? t`Next on ${dayName(next)}, until ${monthName(last_month)}.` : t`Next on ${dayName(next)}.`),
     instalments.length > 0 && h("ul.rows", {}, instalments.slice(0, INSTALMENTS_SHOWN).map(instalmentRow)),
-    h("div.pair", {}, h("a.button.plain", { href: link("order", { id }) }, "Change"), action(next ? "Stop it" : "Remove it", tell("stop"), ".danger")));
+    h("div.pair", {}, h("a.button.plain", { href: link("order", { id }) }, t`Change`), action(next ? t`Stop it` : t`Remove it`, tell("stop"), ".danger")));
 }
 
 export function standing() {
   const list = h("div.stack");
   return {
-    title: "Standing orders",
+    title: t`Standing orders`,
     back: link("pay"),
     tab: "pay",
-    body: [h("a.button", { href: link("order") }, "Set up a standing order"), list,
-      h("small", {}, "This handset pays them at night, so leave it on. A backup keeps them, and a handset that is recovered without one has none.")],
+    body: [h("a.button", { href: link("order") }, t`Set up a standing order`), list,
+      h("small", {}, t`This handset pays them at night, so leave it on. A backup keeps them, and a handset that is recovered without one has none.`)],
     refresh: async () => showEach(list, await get("/v1/standing-orders"), card),
   };
 }
@@ -58,10 +59,10 @@ export async function order({ id, payee: picked, amount: price = "", note: about
   const all = await get("/v1/standing-orders");
   const old = all.find((it) => String(it.id) === id);
   const payee = old?.payee ?? picked;
-  if (!payee) return { title: "A standing order", ...FRAME, ...directory("Who is to be paid?", ["paid", "texted"], (/** @type {string} */ name) => link("order", { payee: name })) };
+  if (!payee) return { title: t`A standing order`, ...FRAME, ...directory(t`Who is to be paid?`, ["paid", "texted"], (/** @type {string} */ name) => link("order", { payee: name })) };
   const today = dateOf(me.account.now_s, me.clock);
   const months = Array.from({ length: MONTHS_AHEAD }, (_, ahead) => monthAt(monthCount(today) + ahead));
-  const days = Array.from({ length: 31 }, (_, place) => [String(place + 1), place === 30 ? "The last" : String(place + 1)]);
+  const days = Array.from({ length: 31 }, (_, place) => [String(place + 1), place === 30 ? t`The last` : String(place + 1)]);
   /** @param {Record<string, string>} typed */
   async function submit({ amount, note = old?.note ?? "", day, first_month, last_month }) {
     await post("/v1/standing-orders", { payee, amount: readMoney(amount), note, day: Number(day) || null, first_month, last_month: last_month || null });
@@ -69,17 +70,17 @@ export async function order({ id, payee: picked, amount: price = "", note: about
   }
   const others = all.filter((it) => it.payee === payee && it !== old && it.next);
   return {
-    title: "A standing order",
+    title: t`A standing order`,
     ...FRAME,
     body: form(submit,
-      h("h2", {}, "To ", theirs(payee), old?.note && [" · ", theirs(old.note)]),
-      others.map((it) => h("p.note.waiting", {}, `You pay them ${money(it.amount)} a month already`, it.note && [" for ", theirs(it.note)], ". Under the same words this takes its place, and under others it comes on top.")),
-      field("Amount each month", { name: "amount", class: "figure", inputmode: "decimal", placeholder: "0.00", value: old ? money(old.amount) : price }),
-      !old && field("What is it for?", { name: "note", value: about, maxlength: 100 }),
-      choice("Day of the month", "day", [["", "Any quiet night"], ...days], String(old?.day ?? "")),
-      h("div.pair", {}, !old?.next && choice("First month", "first_month", months, wanted),
-        choice("Last month", "last_month", [["", "No end"], ...months], old?.last_month)),
-      h("small", {}, "If this month’s day has passed, and it is the first month, it is paid at once."),
-      h("button.large", {}, old ? "Save" : "Set it up")),
+      h("h2", {}, rich`To ${theirs(payee)}`, old?.note && [" · ", theirs(old.note)]),
+      others.map((it) => h("p.note.waiting", {}, t`You pay them ${money(it.amount)} a month already`, it.note && [rich` for ${theirs(it.note)}`], t`. Under the same words this takes its place, and under others it comes on top.`)),
+      field(t`Amount each month`, { name: "amount", class: "figure", inputmode: "decimal", placeholder: "0.00", value: old ? money(old.amount) : price }),
+      !old && field(t`What is it for?`, { name: "note", value: about, maxlength: 100 }),
+      choice(t`Day of the month`, "day", [["", t`Any quiet night`], ...days], String(old?.day ?? "")),
+      h("div.pair", {}, !old?.next && choice(t`First month`, "first_month", months, wanted),
+        choice(t`Last month`, "last_month", [["", t`No end`], ...months], old?.last_month)),
+      h("small", {}, t`If this month’s day has passed, and it is the first month, it is paid at once.`),
+      h("button.large", {}, old ? t`Save` : t`Set it up`)),
   };
 }

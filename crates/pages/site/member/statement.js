@@ -4,6 +4,7 @@
 import { get } from "../shared/api.js";
 import { action, badge, choice, field, h, show, showEach, theirs } from "../shared/dom.js";
 import { money, monthsUntil, plainDigits } from "../shared/format.js";
+import { t } from "../shared/phrases.js";
 import { link, wake } from "../shared/shell.js";
 import { ZONE, exportStatement, me, personRow, stateBadge, time } from "./me.js";
 import { asSaved } from "./shelf.js";
@@ -20,18 +21,18 @@ const PAGE_LINES = 50;
 export function line({ at_s, made_s, stamped_s, with: name, amount, balance, state, moved, note, id, seq }) {
   const href = id != null ? link("payment", { id }) : seq != null ? link("receipt", { payer: name, seq }) : null;
   const sum = h(`span.sum.${state}`, {}, amount > 0 ? "+" : "", (amount !== 0 || moved) && money(amount));
-  const below = [time(made_s ?? at_s), made_s == null && stamped_s != null && ` · dated ${time(stamped_s)}`, note && [" · ", theirs(note)]];
-  return personRow(href, name, below, sum, moved && state === "pending" ? badge("waiting", "Pending, signed") : stateBadge(state),
-    balance != null && h("small.running", {}, `Balance ${money(balance)}`));
+  const below = [time(made_s ?? at_s), made_s == null && stamped_s != null && t` · dated ${time(stamped_s)}`, note && [" · ", theirs(note)]];
+  return personRow(href, name, below, sum, moved && state === "pending" ? badge("waiting", t`Pending, signed`) : stateBadge(state),
+    balance != null && h("small.running", {}, t`Balance ${money(balance)}`));
 }
 
 /** @param {Summary | null} summary */
 function drawSummary(summary) {
   if (!summary) return null;
-  const sums = { "Opening balance": summary.opening, "Paid in": summary.paid_in, "Paid out": summary.paid_out, "Closing balance": summary.closing };
-  return h("section.card.tight", { "aria-label": "The month" },
-    Object.entries(sums).map(([name, sum]) => h("p.spread", {}, h("span", {}, name), h("span.sum", {}, sum == null ? "Not known" : money(sum)))),
-    summary.opening == null && h("small", {}, "This handset lacks the lines of some payments, so these sums may be short. The steward’s report has them all."));
+  const sums = { [t`Opening balance`]: summary.opening, [t`Paid in`]: summary.paid_in, [t`Paid out`]: summary.paid_out, [t`Closing balance`]: summary.closing };
+  return h("section.card.tight", { "aria-label": t`The month` },
+    Object.entries(sums).map(([name, sum]) => h("p.spread", {}, h("span", {}, name), h("span.sum", {}, sum == null ? t`Not known` : money(sum)))),
+    summary.opening == null && h("small", {}, t`This handset lacks the lines of some payments, so these sums may be short. The steward’s report has them all.`));
 }
 
 /** @param {{ shelf?: string }} values */
@@ -43,18 +44,18 @@ export function statement({ shelf }) {
     history.replaceState(Object.assign(wanted, more), "");
     wake();
   };
-  const [lines, summary, unlisted] = [h("ul.rows.statement", { "data-empty": "No payments." }), h("div"), h("p.note")];
-  const older = h("button.plain", { onclick: () => want({ limit: wanted.limit + PAGE_LINES }) }, "Show older");
-  const months = choice("Month", "month", [["", "All"], ...monthsUntil(me.account.now_s, me.clock)], wanted.month);
+  const [lines, summary, unlisted] = [h("ul.rows.statement", { "data-empty": t`No payments.` }), h("div"), h("p.note")];
+  const older = h("button.plain", { onclick: () => want({ limit: wanted.limit + PAGE_LINES }) }, t`Show older`);
+  const months = choice(t`Month`, "month", [["", t`All`], ...monthsUntil(me.account.now_s, me.clock)], wanted.month);
   months.addEventListener("input", () => want({ month: months.querySelector("select").value, limit: PAGE_LINES }));
-  const finder = field("Find a name, note, sum or date", { type: "search", value: wanted.find, placeholder: "eggs, 4.50 or 2027-03-21" });
+  const finder = field(t`Find a name, note, sum or date`, { type: "search", value: wanted.find, placeholder: t`eggs, 4.50 or 2027-03-21` });
   finder.addEventListener("input", () => want({ find: plainDigits(finder.querySelector("input").value) }));
   const save = () => exportStatement(`statement${wanted.month && "-"}${wanted.month}.csv`, { shelf, month: wanted.month });
   return {
-    title: shelf ? "A statement on the shelf" : "Statement",
+    title: shelf ? t`A statement on the shelf` : t`Statement`,
     back: link(shelf ? "shelves" : "home"),
     tab: "home",
-    body: [shelf && asSaved(), h("div.pair.ends", {}, months, action("Export as CSV", save, ".plain")), summary, finder, lines, older, unlisted],
+    body: [shelf && asSaved(), h("div.pair.ends", {}, months, action(t`Export as CSV`, save, ".plain")), summary, finder, lines, older, unlisted],
     async refresh() {
       /** @type {{ lines: Line[], count: number, opening: number, unlisted: number, summary?: Summary }} */
       const found = await get("/v1/statement", wanted);
@@ -63,8 +64,8 @@ export function statement({ shelf }) {
       older.hidden = found.lines.length === found.count;
       show(summary, found.summary ?? null, drawSummary);
       show(unlisted, [found.opening, found.unlisted], () => [
-        found.opening !== 0 && `Your opening balance was ${money(found.opening)}. `,
-        found.unlisted !== 0 && `Payments that this handset has no record of come to ${money(found.unlisted)}.`,
+        found.opening !== 0 && t`Your opening balance was ${money(found.opening)}. `,
+        found.unlisted !== 0 && t`Payments that this handset has no record of come to ${money(found.unlisted)}.`,
       ]);
     },
   };

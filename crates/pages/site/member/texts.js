@@ -2,7 +2,7 @@
 
 import { follower, get, post } from "../shared/api.js";
 import { action, h, showEach, theirs } from "../shared/dom.js";
-import { plural } from "../shared/format.js";
+import { plural, rich, t } from "../shared/phrases.js";
 import { go, link, wake } from "../shared/shell.js";
 import { composer } from "./composer.js";
 import { directory } from "./directory.js";
@@ -30,11 +30,11 @@ export function showUnread(opened) {
 }
 
 function progress({ delivered, overtaken, held, recipient_left, on_its_way }) {
-  if (overtaken) return "Given up before it was confirmed. It may have arrived.";
-  if (held) return "Held: they may have a later text of yours, from another handset or disk.";
-  if (recipient_left) return "Not confirmed: they have left the exchange.";
-  if (delivered) return "Delivered";
-  return on_its_way && me.account.radio_answering ? "On its way" : "Waiting";
+  if (overtaken) return t`Given up before it was confirmed. It may have arrived.`;
+  if (held) return t`Held: they may have a later text of yours, from another handset or disk.`;
+  if (recipient_left) return t`Not confirmed: they have left the exchange.`;
+  if (delivered) return t`Delivered`;
+  return on_its_way && me.account.radio_answering ? t`On its way` : t`Waiting`;
 }
 
 /**
@@ -60,18 +60,18 @@ function textFollower(query) {
 }
 
 export function texts({ archived }) {
-  const rows = h("ul.rows", { "data-empty": archived ? "Nothing is archived." : "No texts yet." });
+  const rows = h("ul.rows", { "data-empty": archived ? t`Nothing is archived.` : t`No texts yet.` });
   const latest = textFollower({ archived, latest: true, last: TEXTS_SHOWN + me.muted.length });
   const row = ({ name, body, at_s, progress, unread }) =>
-    personRow(link("chat", { name, archived }), name, [progress && "You: ", theirs(body)],
-      h("small", {}, time(at_s)), unread ? h("span.count", {}, `${unread} new`) : progress && h("small", {}, progress));
+    personRow(link("chat", { name, archived }), name, [progress && t`You: `, theirs(body)],
+      h("small", {}, time(at_s)), unread ? h("span.count", {}, t`${unread} new`) : progress && h("small", {}, progress));
   return {
-    title: archived ? "Archived texts" : "Texts",
+    title: archived ? t`Archived texts` : t`Texts`,
     back: archived && link("texts"),
     body: archived ? rows : [
-      h("a.button", { href: link("write") }, "Write a text"), rows,
-      h("a.button.plain", { href: link("texts", { archived: true }) }, "Archived texts"),
-      me.muted.length > 0 && h("details", {}, h("summary", {}, "Muted"), h("ul.rows", {}, me.muted.map((name) => personRow(link("chat", { name }), name))))],
+      h("a.button", { href: link("write") }, t`Write a text`), rows,
+      h("a.button.plain", { href: link("texts", { archived: true }) }, t`Archived texts`),
+      me.muted.length > 0 && h("details", {}, h("summary", {}, t`Muted`), h("ul.rows", {}, me.muted.map((name) => personRow(link("chat", { name }), name))))],
     async refresh() {
       const last = new Map();
       for (const text of (await latest()).all) {
@@ -91,33 +91,33 @@ export function texts({ archived }) {
 }
 
 export const write = () => ({
-  title: "Write a text",
+  title: t`Write a text`,
   back: link("texts"),
   tab: "texts",
-  ...directory("Who is it for?", ["texted", "paid"], (name) => link("chat", { name })),
+  ...directory(t`Who is it for?`, ["texted", "paid"], (name) => link("chat", { name })),
 });
 
 function bubble(text) {
   const { name, body, at_s, written_s, progress, request, unordered } = text;
   return h(`div.bubble.${progress ? "mine" : "yours"}`, {},
-    h("span.unseen", {}, progress ? "You:" : [theirs(name), ":"]),
+    h("span.unseen", {}, progress ? t`You:` : [theirs(name), ":"]),
     h("p", { dir: "auto" }, body),
     request && answer(name, request),
-    unordered && h("p", {}, h("small", {}, h("span.undelivered", {}, "May be out of order, or a repeat: a handset was replaced or restored, or two are in use."))),
-    h("small", {}, written_s != null && `Written about ${time(written_s)} · arrived `, time(at_s),
-      progress && [" · ", h(`span.${progress === "Delivered" ? "delivered" : "undelivered"}`, {}, progress)]),
+    unordered && h("p", {}, h("small", {}, h("span.undelivered", {}, t`May be out of order, or a repeat: a handset was replaced or restored, or two are in use.`))),
+    h("small", {}, written_s != null && t`Written about ${time(written_s)} · arrived `, time(at_s),
+      progress && [" · ", h(`span.${progress === t`Delivered` ? "delivered" : "undelivered"}`, {}, progress)]),
     sendButton(text, me.account.stood_down));
 }
 
 export function chat({ name = "", archived }) {
-  const log = h("div.log", { role: "log", "aria-label": "Conversation", tabindex: 0 });
+  const log = h("div.log", { role: "log", "aria-label": t`Conversation`, "data-empty": t`Only the two of you can read what you write here.`, tabindex: 0 });
   const follow = (last) => ({ last, next: textFollower({ archived, with: name, last }) });
   let shown = follow(TEXTS_SHOWN);
   const onclick = () => {
     shown = follow(shown.last + TEXTS_SHOWN);
     wake();
   };
-  const older = h("button.plain.small", { onclick }, "Show older");
+  const older = h("button.plain.small", { onclick }, t`Show older`);
   const otherFolder = follower("/v1/inbox", { archived: !archived, with: name, last: TEXTS_SHOWN });
   const writing = composer(name);
   return {
@@ -125,7 +125,7 @@ export function chat({ name = "", archived }) {
     back: link("texts", { archived }),
     tab: "texts",
     body: [
-      h("a.tidy-link", { href: link("tidy", { name, archived }) }, archived ? "Bring back or delete" : "Archive or delete, or mute"),
+      h("a.tidy-link", { href: link("tidy", { name, archived }) }, archived ? t`Bring back or delete` : t`Archive or delete, or mute`),
       h("div.scroller", {}, log, older), !archived && writing.element],
     async refresh() {
       const { last, next } = shown;
@@ -162,12 +162,12 @@ export async function tidy({ name = "", archived }) {
     back: link("chat", { name, archived }),
     tab: "texts",
     body: [
-      h("p", {}, "Archived texts stay on this handset, out of the list. Deleted ones cannot be brought back. ", theirs(name), " keeps their own copy."),
-      count < all.length && h("p.note.waiting", {}, `${plural(all.length - count, "text")} of yours will stay until delivered.`),
-      archived ? action(`Bring back ${plural(count, "text")}`, move("current")) : action(`Archive ${plural(count, "text")}`, move("archived")),
-      action(`Delete ${plural(count, "text")} for good`, move("deleted"), ".danger"),
-      h("p", {}, "A muted member’s texts are kept under “Muted”, with no sound and no count. They are not told, and can still pay you."),
-      action(isMuted ? "Unmute" : "Mute", change("/v1/muted", { sender: name, muted: !isMuted }), ".plain"),
+      h("p", {}, rich`Archived texts stay on this handset, out of the list. Deleted ones cannot be brought back. ${theirs(name)} keeps their own copy.`),
+      count < all.length && h("p.note.waiting", {}, t`${plural(all.length - count, "text")} of yours will stay until delivered.`),
+      archived ? action(t`Bring back ${plural(count, "text")}`, move("current")) : action(t`Archive ${plural(count, "text")}`, move("archived")),
+      action(t`Delete ${plural(count, "text")} for good`, move("deleted"), ".danger"),
+      h("p", {}, t`A muted member’s texts are kept under “Muted”, with no sound and no count. They are not told, and can still pay you.`),
+      action(isMuted ? t`Unmute` : t`Mute`, change("/v1/muted", { sender: name, muted: !isMuted }), ".plain"),
     ],
   };
 }

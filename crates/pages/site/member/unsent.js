@@ -3,6 +3,7 @@
 
 import { post } from "../shared/api.js";
 import { action } from "../shared/dom.js";
+import { t } from "../shared/phrases.js";
 import { wake } from "../shared/shell.js";
 
 /** @typedef {{ id: number, name: string, body: string, held?: boolean, overtaken?: boolean, isSentAgain?: boolean }} Sent */
@@ -28,8 +29,8 @@ export function markSentAgain(conversation) {
  * @param {boolean} hasStoodDown
  */
 export function sendButton({ id, name, body, held, overtaken, isSentAgain }, hasStoodDown) {
-  const label = hasStoodDown ? "Take the account back, and send" : "Send it anyway";
+  const label = hasStoodDown ? t`Take the account back, and send` : t`Send it anyway`;
   if (held) return action(label, () => post(`/v1/texts/${id}/confirm`).then(wake), ".plain.small");
   const again = () => post("/v1/texts", { id: idAgain(id), recipient: name, body }).then(wake);
-  return overtaken && !isSentAgain && action("Send again", again, ".plain.small");
+  return overtaken && !isSentAgain && action(t`Send again`, again, ".plain.small");
 }

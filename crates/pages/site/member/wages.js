@@ -3,7 +3,8 @@
 
 import { post, withQuery } from "../shared/api.js";
 import { field, h, theirs } from "../shared/dom.js";
-import { money, plural } from "../shared/format.js";
+import { money } from "../shared/format.js";
+import { plural, t } from "../shared/phrases.js";
 import { importForm, unusedColumns } from "../shared/sheets.js";
 import { link } from "../shared/shell.js";
 import { stateBadge } from "./me.js";
@@ -12,7 +13,7 @@ import { stateBadge } from "./me.js";
 
 /** @param {Line} line */
 const row = ({ payee, amount, note, earlier }) =>
-  h("li", {}, h("div.row", {}, h("span.grow", {}, h("strong", {}, theirs(payee)), h("small", {}, earlier ? "Not again: this sheet had it before" : theirs(note))),
+  h("li", {}, h("div.row", {}, h("span.grow", {}, h("strong", {}, theirs(payee)), h("small", {}, earlier ? t`Not again: this sheet had it before` : theirs(note))),
     h("span.end", {}, h("span.sum", {}, money(amount)), earlier && stateBadge(earlier))));
 
 /**
@@ -22,21 +23,21 @@ const row = ({ payee, amount, note, earlier }) =>
 async function preview(file, { name }) {
   const send = (/** @type {boolean} */ accept) => post(withQuery("/v1/pay-sheet", { name, accept }), file);
   const { lines, count, total, room, unused, notes, faults } = await send(false);
-  const outlook = `${plural(count, "payment")} will be made, of ${money(total)} in all. You have ${money(room)} left to spend.`;
+  const outlook = t`${plural(count, "payment")} will be made, of ${money(total)} in all. You have ${money(room)} left to spend.`;
   return {
     summary: [...(faults.length ? [] : [outlook]), ...unusedColumns(unused), ...notes],
-    details: lines.length > 0 && h("ul.rows", { "aria-label": "Lines" }, lines.map(row)),
+    details: lines.length > 0 && h("ul.rows", { "aria-label": t`Lines` }, lines.map(row)),
     faults,
-    obstacle: "Nobody is paid",
-    label: `Pay ${money(total)}`,
-    accept: count ? () => send(true).then(() => "They are on their way, and thirty take about half an hour. Your statement shows how each stands.") : null,
+    obstacle: t`Nobody is paid`,
+    label: t`Pay ${money(total)}`,
+    accept: count ? () => send(true).then(() => t`They are on their way, and thirty take about half an hour. Your statement shows how each stands.`) : null,
   };
 }
 
 export const wages = () => ({
-  title: "Pay a sheet",
+  title: t`Pay a sheet`,
   back: link("pay"),
   tab: "pay",
-  body: importForm("Columns: name and amount, and maybe note.", preview,
-    field("Name of this sheet", { name: "name", maxlength: 100, placeholder: "Wages, March 2027" }, "Under one name no line is paid twice, so give each month’s its own.")),
+  body: importForm(t`Columns: name and amount, and maybe note.`, preview,
+    field(t`Name of this sheet`, { name: "name", maxlength: 100, placeholder: t`Wages, March 2027` }, t`Under one name no line is paid twice, so give each month’s its own.`)),
 });

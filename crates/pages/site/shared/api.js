@@ -2,6 +2,8 @@
 // and the browser keeps it from then on. A view may follow it, as in `#token=…/till`.
 // A phone on a handset's Wi-Fi has no token: it is paired, and the browser sends its cookie.
 
+import { t } from "./phrases.js";
+
 const [, token, view = ""] = location.hash.match(/^#token=(\w+)(\/.*)?$/) ?? [];
 if (token) {
   localStorage.token = token;
@@ -9,10 +11,10 @@ if (token) {
 }
 
 const IS_LOCAL = ["127.0.0.1", "localhost"].includes(location.hostname);
-const IF_SILENT = IS_LOCAL ? "check that its program is still running at this address" : "check that the handset is on and that this phone is on its Wi-Fi";
+const IF_SILENT = IS_LOCAL ? t`check that its program is still running at this address` : t`check that the handset is on and that this phone is on its Wi-Fi`;
 /** A page cannot tell a certificate that the browser no longer accepts from a handset that is off. */
-const IF_DISTRUSTED = location.protocol === "https:" ? ". If both are so, reload this page: the browser may want you to check the handset’s certificate again" : "";
-const FRONT = document.querySelector("script[type=module]").src.split("/").at(-2);
+const IF_DISTRUSTED = location.protocol === "https:" ? t`. If both are so, reload this page: the browser may want you to check the handset’s certificate again` : "";
+const FRONT = document.documentElement.dataset.front;
 const LINKED_BY = { founding: "“harrow found”", demo: "“harrow demo”" }[FRONT] ?? "“harrow open”";
 
 /** The status of a refusal for want of a PIN. */
@@ -42,7 +44,7 @@ export class Refusal extends Error {
 }
 
 function unheard() {
-  throw new Refusal(0, `this device is not answering: ${IF_SILENT}, and then it is safe to try again${IF_DISTRUSTED}`);
+  throw new Refusal(0, t`this device is not answering: ${IF_SILENT}, and then it is safe to try again${IF_DISTRUSTED}`);
 }
 
 async function call(method, path, body, signal, more = {}) {
@@ -53,7 +55,7 @@ async function call(method, path, body, signal, more = {}) {
   headers["Harrow-Idle"] = Math.ceil(Math.abs(Date.now() - (sessionStorage.touchedAt ?? Date.now())) / 1000);
   const answer = await fetch(path, { method, headers, body, signal, cache: "no-store" }).catch(unheard);
   if (answer.headers.get("WWW-Authenticate") === "Bearer") {
-    throw new Refusal(403, `this browser is not linked to the device: follow the whole link that ${LINKED_BY} prints`);
+    throw new Refusal(403, t`this browser is not linked to the device: follow the whole link that ${LINKED_BY} prints`);
   }
   if (!answer.ok) throw new Refusal(answer.status, (await answer.json()).error);
   return answer;

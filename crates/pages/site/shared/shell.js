@@ -2,10 +2,11 @@
 
 import { withQuery } from "./api.js";
 import { h, icon, sentence } from "./dom.js";
+import { t } from "./phrases.js";
 import { steadily } from "./steady.js";
 
 const REST_MS = 1000;
-const REPLAYED = "The first try had gone through, so that was not done again.";
+const REPLAYED = t`The first try had gone through, so that was not done again.`;
 const REPLAYED_MS = 10_000;
 const BACK = "M15 5l-7 7 7 7";
 
@@ -36,8 +37,8 @@ export async function run({ views, tabs = [], corner, refresh, pause = rest, onR
   const header = h("header");
   const trouble = h("p.trouble", { role: "alert" });
   const [main, replayed] = [h("main"), h("p.note.replayed", { "aria-live": "polite" })];
-  const links = tabs.map((tab) => h("a", { href: link(tab.view), "data-view": tab.view }, icon(tab.icon), tab.label));
-  const nav = tabs.length ? h("nav", { "aria-label": "Sections" }, links) : null;
+  const links = tabs.map((tab) => h("a", { href: link(tab.view), "data-view": tab.view, "data-unit": t`new` }, icon(tab.icon), tab.label));
+  const nav = tabs.length ? h("nav", { "aria-label": t`Sections` }, links) : null;
   document.body.prepend(h("div.shell", {}, nav, h("div.sheet", {}, header, trouble, main, replayed)));
   addEventListener("replayed", () => {
     replayed.textContent = REPLAYED;
@@ -51,7 +52,7 @@ export async function run({ views, tabs = [], corner, refresh, pause = rest, onR
     const view = await views[name](Object.fromEntries(new URLSearchParams(query)));
     await view.refresh?.();
     const heading = h("h1", { tabindex: -1 }, view.title);
-    const back = view.back && h("a.back", { href: view.back, "aria-label": "Back" }, icon(BACK));
+    const back = view.back && h("a.back", { href: view.back, "aria-label": t`Back` }, icon(BACK));
     header.replaceChildren(...[back, heading, corner].filter(Boolean));
     main.replaceChildren(h(`div.view.${name}`, {}, view.body));
     main.scrollTop = 0;

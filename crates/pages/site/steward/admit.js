@@ -3,8 +3,9 @@
 import { get, post } from "../shared/api.js";
 import { largeCode, valuesIn } from "../shared/code.js";
 import { choice, field, form, h, sentence, show, theirs } from "../shared/dom.js";
-import { money, plural, readMoney } from "../shared/format.js";
+import { money, readMoney } from "../shared/format.js";
 import { spelling } from "../shared/names.js";
+import { plural } from "../shared/phrases.js";
 import { go, link } from "../shared/shell.js";
 import { SLIP, STARTING, desk, onceReleased, savingCharter, state } from "./desk.js";
 

@@ -2,8 +2,9 @@
 
 import { download, get, post } from "../shared/api.js";
 import { action, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
-import { money, plural, when } from "../shared/format.js";
+import { money, when } from "../shared/format.js";
 import { saveJournal } from "../shared/journal.js";
+import { plural } from "../shared/phrases.js";
 import { link } from "../shared/shell.js";
 import { desk } from "./desk.js";
 

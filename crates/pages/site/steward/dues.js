@@ -3,7 +3,8 @@
 
 import { get, post } from "../shared/api.js";
 import { action, choice, field, form, h, sentence, theirs } from "../shared/dom.js";
-import { dateOf, money, monthAt, monthCount, monthsUntil, plural, readMoney } from "../shared/format.js";
+import { dateOf, money, monthAt, monthCount, monthsUntil, readMoney } from "../shared/format.js";
+import { plural } from "../shared/phrases.js";
 import { go, link } from "../shared/shell.js";
 import { desk } from "./desk.js";
 import { accountList } from "./report.js";

@@ -3,8 +3,9 @@
 import { get, post } from "../shared/api.js";
 import { valuesIn } from "../shared/code.js";
 import { action, choice, field, form, h, show, theirs } from "../shared/dom.js";
-import { money, plainDigits, plural, readMoney } from "../shared/format.js";
+import { money, plainDigits, readMoney } from "../shared/format.js";
 import { steadyMap } from "../shared/map.js";
+import { plural } from "../shared/phrases.js";
 import { go, link } from "../shared/shell.js";
 import { followList } from "./admit.js";
 import { SLIP, amend, desk } from "./desk.js";

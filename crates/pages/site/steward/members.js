@@ -2,8 +2,9 @@
 
 import { get, post, withQuery } from "../shared/api.js";
 import { action, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
-import { money, plural, readMoney, when } from "../shared/format.js";
+import { money, readMoney, when } from "../shared/format.js";
 import { search } from "../shared/names.js";
+import { plural } from "../shared/phrases.js";
 import { importer, summaryOf } from "../shared/sheets.js";
 import { link } from "../shared/shell.js";
 import { SLIP, amend, amendmentRow, desk, onceReady, radioWarning } from "./desk.js";

@@ -2,7 +2,8 @@
 
 import { get, post } from "../shared/api.js";
 import { action, badge, field, form, h, show, showEach, svg, theirs } from "../shared/dom.js";
-import { duration, plural } from "../shared/format.js";
+import { duration } from "../shared/format.js";
+import { plural } from "../shared/phrases.js";
 import { go, link } from "../shared/shell.js";
 import { SLIP, amend, desk } from "./desk.js";
 

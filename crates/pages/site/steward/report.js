@@ -3,8 +3,9 @@
 
 import { download, get } from "../shared/api.js";
 import { action, choice, h, sentence, svg, theirs } from "../shared/dom.js";
-import { money, monthsUntil, plural } from "../shared/format.js";
+import { money, monthsUntil } from "../shared/format.js";
 import { saveJournal } from "../shared/journal.js";
+import { plural } from "../shared/phrases.js";
 import { go, link } from "../shared/shell.js";
 import { desk } from "./desk.js";
 

@@ -1,0 +1,46 @@
+// A member's pages in the languages that are shipped.
+
+import { expect, heading, inspect, press, problem, tab, test } from "./valley.js";
+
+const VIEWS = ["home", "texts", "pay", "till", "more", "statement", "bills", "standing", "wages", "phones", "meanings", "lost"];
+
+test.describe("on an Arabic phone", () => {
+  test.use({ locale: "ar-EG" });
+
+  test("a member pays from right to left, in the keyboard's own digits", async ({ valley }) => {
+    const ada = await valley.open("Ada", "pay?payee=Bruno");
+    await expect(ada.locator("html")).toHaveAttribute("dir", "rtl");
+    await press(ada, "تابع");
+    await expect(problem(ada)).toContainText("اكتب المبلغ بالأرقام");
+    await expect(ada.getByLabel("المبلغ")).toBeFocused();
+    await ada.getByLabel("المبلغ").fill("٤٫٥٠");
+    await press(ada, "تابع");
+    await press(ada, "ادفع 4.50");
+    await expect(heading(ada, "مدفوعة")).toBeVisible();
+    await inspect(ada, "arabic-paid");
+    await tab(ada, "الرئيسية");
+    await expect(ada.locator(".figure")).toContainText("\u200e−4.50");
+    for (const view of VIEWS) await inspect(await opened(valley, view), `arabic-${view}`);
+  });
+});
+
+async function opened(valley, view) {
+  const page = await valley.open("Bruno", view);
+  await expect(page.locator(`.view.${view}`)).toBeVisible();
+  return page;
+}
+
+test("a language that is picked stays, and the steward's pages stay in English", async ({ valley }) => {
+  const bruno = await valley.open("Bruno", "more");
+  await bruno.getByLabel("Language").selectOption("es");
+  await expect(heading(bruno, "Más")).toBeVisible();
+  await valley.api("Ada", "/v1/payments", { id: 1, payee: "Bruno", amount: 450 });
+  await tab(bruno, "Caja");
+  await expect(bruno.getByText(/· 1 pago$/)).toBeVisible();
+  for (const view of VIEWS) await inspect(await opened(valley, view), `spanish-${view}`);
+
+  await (await valley.open("Sam", "more")).getByLabel("Language").selectOption("ar");
+  const sam = await valley.open("Sam", "members", "/site/steward/");
+  await expect(heading(sam, "Members")).toBeVisible();
+  await expect(sam.locator("html")).toHaveAttribute("lang", "en");
+});
