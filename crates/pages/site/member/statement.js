@@ -20,7 +20,7 @@ const PAGE_LINES = 50;
 /** @param {Line} line */
 export function line({ at_s, made_s, stamped_s, with: name, amount, balance, state, moved, note, id, seq }) {
   const href = id != null ? link("payment", { id }) : seq != null ? link("receipt", { payer: name, seq }) : null;
-  const sum = h(`span.sum.${state}`, {}, amount > 0 ? "+" : "", (amount !== 0 || moved) && money(amount));
+  const sum = h(`span.sum.${state}`, { dir: "ltr" }, amount > 0 ? "+" : "", (amount !== 0 || moved) && money(amount));
   const below = [time(made_s ?? at_s), made_s == null && stamped_s != null && t` · dated ${time(stamped_s)}`, note && [" · ", theirs(note)]];
   return personRow(href, name, below, sum, moved && state === "pending" ? badge("waiting", t`Pending, signed`) : stateBadge(state),
     balance != null && h("small.running", {}, t`Balance ${money(balance)}`));
