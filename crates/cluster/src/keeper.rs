@@ -241,6 +241,7 @@ impl Keeper {
             Step::Request(mut request) => {
                 if let Request::Pay(id, purchase @ Purchase { paid_for: PaidFor::Anything, .. }) =
                     &mut request
+                    && !harrow_scenario::is_remittance(purchase)
                 {
                     purchase.paid_for = self.ring_up(at, *id, purchase).await.unwrap_or(PaidFor::Anything);
                 }

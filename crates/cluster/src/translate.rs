@@ -21,7 +21,8 @@ pub async fn key_in(client: &Client, charter: &Charter, request: &Request) -> Re
         Request::Pay(RequestId(id), purchase) => {
             let (payer, payee) = (Some(name(purchase.payer)), name(purchase.payee));
             let (amount, sale) = (purchase.amount.hundredths(), purchase.sale().map(|sale| sale.0));
-            let start = Some(client.status().await?.start);
+            let start =
+                Some(client.status().await?.start).filter(|_| !harrow_scenario::is_remittance(&purchase));
             client
                 .pay(&NewPayment { id, payer, payee, amount, note: purchase.note, sale, start })
                 .await

@@ -111,6 +111,14 @@ pub enum Verb {
         #[serde(skip_serializing_if = "Option::is_none")]
         handset: Option<String>,
     },
+    /// As a line of a sheet or a standing order pays: by name, with a note, and under an id that another disk may have had.
+    Remit {
+        id: String,
+        payer: String,
+        payee: String,
+        amount: u64,
+        note: String,
+    },
     Release {
         id: String,
     },

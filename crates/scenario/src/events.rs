@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use harrow_base::{RequestId, Time};
 use harrow_charter::{Amount, RelayId, SEATS, SiteId};
-use harrow_node::{PaidFor, Purchase, Request, Text};
+use harrow_node::{NOTE_BYTES_MAX, PaidFor, Purchase, Request, Text};
 
 use crate::draft::{EVENTS, Line, Verb};
 use crate::error::{Placed, ScenarioError, demand};
@@ -68,6 +68,11 @@ impl Action {
     }
 }
 
+/// Whether it is from a [`Verb::Remit`].
+pub fn is_remittance(purchase: &Purchase) -> bool {
+    purchase.paid_for == PaidFor::Anything && !purchase.note.is_empty()
+}
+
 pub(crate) fn resolve(
     lines: &[Line],
     directory: Directory,
@@ -105,7 +110,11 @@ impl Resolver<'_> {
         let action = match verb {
             Verb::Text { id, sender, recipient, body } => self.text(id, sender, recipient, body)?,
             Verb::Pay { id, payer, payee, amount, handset } => {
-                self.pay(id, payer, payee, *amount, handset.as_deref())?
+                self.pay(id, payer, payee, *amount, handset.as_deref(), "")?
+            }
+            Verb::Remit { id, payer, payee, amount, note } => {
+                demand((1..=NOTE_BYTES_MAX).contains(&note.len()), "give `note` from 1 to 200 bytes")?;
+                self.pay(id, payer, payee, *amount, None, note)?
             }
             Verb::Release { id } => {
                 let (node, request) = self.payments.get(id)?;
@@ -190,6 +199,7 @@ impl Resolver<'_> {
         payee: &str,
         amount: u64,
         on: Option<&str>,
+        note: &str,
     ) -> Result<Action, String> {
         let (payer, payee) = (self.directory.members.get(payer)?, self.directory.members.get(payee)?);
         let amount = Amount::try_from(amount).map_err(|error| format!("{error}: lower `amount`"))?;
@@ -199,11 +209,11 @@ impl Resolver<'_> {
         demand(has_key, "that handset lacks the payer's key: name their own, or a clone of theirs")?;
         let request = self.number(id)?;
         self.payments.add(id, (node, request))?;
-        // Whoever plays it first rings up a sale at the payee's till, and names that.
+        // Unless it is a remittance, whoever plays it first rings up a sale at the payee's till, and names that.
         let paid_for = PaidFor::Anything;
         Ok(Action::Request(
             node,
-            Request::Pay(request, Purchase { payer, payee, amount, note: String::new(), paid_for }),
+            Request::Pay(request, Purchase { payer, payee, amount, note: note.into(), paid_for }),
         ))
     }
 

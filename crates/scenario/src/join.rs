@@ -208,6 +208,7 @@ fn names_in(verb: &mut Verb) -> Vec<&mut String> {
         Verb::Pay { id, payer, payee, handset, .. } => {
             [id, payer, payee].into_iter().chain(handset).collect()
         }
+        Verb::Remit { id, payer, payee, .. } => vec![id, payer, payee],
         Verb::Release { id } => vec![id],
         Verb::Move { handset, spot } => vec![handset, spot],
         Verb::Clone { member, handset, spot } => vec![member, handset, spot],

@@ -27,7 +27,7 @@ pub mod verdict;
 pub use clock::NodeClock;
 pub use draft::Draft;
 pub use error::ScenarioError;
-pub use events::{Action, Event};
+pub use events::{Action, Event, is_remittance};
 pub use figures::Figures;
 pub use record::{Record, Seen, Sent, Usage};
 pub use scenario::{Node, NodeId, Part, Scenario, check_settings};

@@ -1,5 +1,6 @@
 //! Reading, checking, drawing and scaling scenarios.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use harrow_charter::MemberId;
@@ -104,6 +105,19 @@ fn a_full_sized_market_has_its_trade_its_rush_and_its_texts() {
     assert_eq!(count(&draft, |verb| matches!(verb, Verb::Text { .. })), 4000);
     let figures = Figures::of(&Scenario::found(&draft).unwrap(), &Record::default());
     assert!((1700..2200).contains(&figures.rush.never()), "{} in the rush", figures.rush.never());
+}
+
+#[test]
+fn wages_come_from_one_member_and_bursts_and_dues_go_to_one() {
+    for (name, payers, payees) in [("wages", 1..=1, 30), ("burst", 50..=50, 1), ("dues", 3990..=3999, 1)] {
+        let scenario = Scenario::found(&Day::named(name).unwrap().draw(1, &[]).unwrap()).unwrap();
+        let purchases = scenario.events.iter().filter_map(|event| match &event.action {
+            Action::Request(_, harrow_node::Request::Pay(_, it)) => Some((it.payer, it.payee)),
+            _ => None,
+        });
+        let (from, to): (BTreeSet<_>, BTreeSet<_>) = purchases.unzip();
+        assert!(payers.contains(&from.len()) && to.len() == payees, "{name}: {} to {}", from.len(), to.len());
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use harrow_base::RequestId;
 use harrow_charter::MemberId;
 use harrow_node::pairing::{SALES, Sale, Till};
 use harrow_node::{PaidFor, Purchase, Refunds, Request, SaleTerms};
-use harrow_scenario::{Action, Event, NodeId};
+use harrow_scenario::{Action, Event, NodeId, is_remittance};
 use harrow_tape::Entry;
 
 use super::Simulation;
@@ -64,7 +64,8 @@ impl<W: Watcher> Simulation<'_, W> {
         let Request::Pay(id, purchase @ Purchase { paid_for: PaidFor::Anything, .. }) = &mut request else {
             return request;
         };
-        if !self.trade.sales.contains_key(id) && purchase.payer != purchase.payee {
+        if !self.trade.sales.contains_key(id) && purchase.payer != purchase.payee && !is_remittance(purchase)
+        {
             let offer = Offer { id: *id, seller: purchase.payee, amount: purchase.amount };
             self.sell(self.scenario.handset_of(offer.seller), offer);
         }

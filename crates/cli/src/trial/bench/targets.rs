@@ -60,7 +60,7 @@ const PLAIN_ON_REAL_RADIOS: &[Target] = &[payments(50, 37.5), payments(99, 112.5
 const REAL_ON_REAL_RADIOS: &[Target] = &[payments(50, 93.75), payments(99, 750.0), texts(100, ANY)];
 const THREE_RELAYS_OFF: &[Target] = &[payments(50, 60.0), payments(99, 180.0), texts(100, ANY)];
 
-pub const KINDS: [Kind; 28] = [
+pub const KINDS: [Kind; 31] = [
     Kind { name: MARKET_DAY, seeds: 3, targets: PLAIN },
     Kind { name: "market-day-basin", seeds: 3, targets: PLAIN },
     Kind { name: "market-day-restarted", seeds: 3, targets: PLAIN },
@@ -111,6 +111,9 @@ pub const KINDS: [Kind; 28] = [
         seeds: 3,
         targets: &[payments(50, 10.0), payments(99, 30.0), texts(50, 3.0), texts(99, 300.0)],
     },
+    Kind { name: "wages", seeds: 3, targets: &[payments(100, 120.0), texts(100, ANY)] },
+    Kind { name: "burst", seeds: 3, targets: &[payments(99, 120.0), texts(100, ANY)] },
+    Kind { name: "dues", seeds: 1, targets: &[payments(99, 1800.0), texts(100, ANY)] },
     Kind { name: LOSSES, seeds: 0, targets: &[paying_again(50), paying_again(100)] },
     Kind { name: "hamlet-rush", seeds: 20, targets: ALL_ARRIVE },
     Kind { name: "", seeds: 0, targets: ALL_ARRIVE },

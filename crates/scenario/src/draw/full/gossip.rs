@@ -109,7 +109,8 @@ impl Drawer {
                 loop {
                     let circle = match self.dice.sample(&circles) {
                         0 => residents.get(&nearest[0]),
-                        1 => residents.get(&nearest[self.dice.random_range(1..=NEAR_VILLAGES)]),
+                        1 => residents
+                            .get(&nearest[self.dice.random_range(1..=NEAR_VILLAGES.min(villages.len() - 1))]),
                         _ => Some(&everyone),
                     };
                     let other = circle.and_then(|circle| circle.choose(&mut self.dice));

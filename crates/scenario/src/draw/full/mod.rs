@@ -1,5 +1,6 @@
 //! The benchmark's days, at the size that Harrow is meant for.
 
+mod errands;
 mod gossip;
 mod market;
 mod real;
@@ -13,6 +14,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 
+use self::errands::Errands;
 pub use self::shape::Shape;
 use super::Drawer;
 use crate::{Draft, ScenarioError};
@@ -75,6 +77,7 @@ pub struct Day {
     texts: usize,
     market: Option<Market>,
     payments_from_home: usize,
+    errands: Option<Errands>,
     hardship: Option<Hardship>,
     /// With the habits and mistakes of a real valley: see `real.rs`.
     is_real: bool,
@@ -96,6 +99,7 @@ const MARKET_DAY: Day = Day {
     texts: 100_000,
     market: Some(MARKET),
     payments_from_home: 0,
+    errands: None,
     hardship: None,
     is_real: false,
     quirk: None,
@@ -116,9 +120,19 @@ const MARKET_HOUR: Day = Day {
 /// The radios are on three hours before the market, as the manual asks. Half of the texts fall in its hour.
 const WARM_HOUR: Day =
     Day { name: "market-hour-warm", start_hour: OPENING_HOUR - 3, hours: 4, texts: 8000, ..MARKET_HOUR };
+/// Three hours in which the radios save airtime, and one for the errands.
+const WAGES: Day = Day {
+    name: "wages",
+    size: Size { length_km: 9.0, villages: 5, relays: 14, handsets: 150, members: 200 },
+    texts: 800,
+    catch_up_hours: 6,
+    market: None,
+    errands: Some(Errands::Wages),
+    ..WARM_HOUR
+};
 
 impl Day {
-    pub const ALL: [Self; 30] = [
+    pub const ALL: [Self; 33] = [
         MARKET_DAY,
         Self { name: "market-day-basin", shape: Shape::Basin, ..MARKET_DAY },
         Self { name: "market-day-mouth", shape: Shape::Mouth, ..MARKET_DAY },
@@ -162,6 +176,23 @@ impl Day {
         Self { name: "real-day-slow-modems", hardware: Hardware::SLOW, ..REAL_DAY },
         Self { name: "real-day-stock-modems", hardware: Hardware::STOCK, ..REAL_DAY },
         Self { name: "ordinary-day", market: None, payments_from_home: 600, ..MARKET_DAY },
+        WAGES,
+        Self {
+            name: "burst",
+            size: Size { length_km: 5.0, villages: 3, relays: 7, handsets: 90, members: 120 },
+            texts: 480,
+            errands: Some(Errands::Burst),
+            ..WAGES
+        },
+        Self {
+            name: "dues",
+            size: VALLEY,
+            hours: 5,
+            catch_up_hours: 12,
+            texts: 17_000,
+            errands: Some(Errands::Dues),
+            ..WAGES
+        },
         MARKET_HOUR,
         WARM_HOUR,
         Self { name: "market-hour-warm-outage", hardship: Some(Hardship::Outage), ..WARM_HOUR },
@@ -199,6 +230,7 @@ impl Day {
         let people = drawer.draw_valley(self);
         let opens = HOUR_S * f64::from(24 * self.days_before + OPENING_HOUR - self.start_hour);
         let trade = self.market.map(|market| drawer.hold_market(market, opens, &people));
+        self.errands.inspect(|&errands| drawer.run_errands(errands, opens, &people));
         // Days that differ only in their market have the same texts.
         drawer.dice = Dice::seed_from_u64(!seed);
         drawer.gossip(self, &people, corpus);
