@@ -198,3 +198,7 @@ The air is one process, and 20 simulated days shared the machine for the last qu
 The cut made a hard case that no whole day has: the stalls leave while the rush's certificates are still on their way. In seed 1 the slowest had all been certified, and were missed by their payees for hours, at 4 relay seconds each.
 The reference checker found only what is pending, and the balances and audits that follow from that. Nearly every balance was unchecked at the end, since a resumed handset checks only when it is looked at, and the rehearsal did not look. It now does. [receipts.md](receipts.md) has what was done for late certificates.
 At `aa61ca83` the simulator plays seed 1 of that cut in 64 / 445 s, and pays everything.
+
+## With marks, and balances that are looked at
+
+**The question.** Do 1,000 and 3,070 processes now end clean, with three relays killed at the peak? Both need a machine that does nothing else.
