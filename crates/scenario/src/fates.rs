@@ -17,6 +17,8 @@ pub struct Fate<'a, T> {
     pub asked: Time,
     /// When the one disk that held it was destroyed or put back.
     pub erased: Option<Time>,
+    /// When its payer's handset first signed an order for it.
+    pub signed: Option<Time>,
     /// When its payer first asked to cancel it.
     pub released: Option<Time>,
     /// When its recipient or payee first had it.
@@ -189,6 +191,7 @@ impl<'a> Fates<'a> {
                 Notice::Signed { request, seq } => {
                     if let Some(&place) = payments.get(request) {
                         let Purchase { payer, payee, amount, .. } = *self.payments[place].what;
+                        self.payments[place].signed.get_or_insert(at);
                         signings.entry((payer, *seq, payee, amount)).or_default().push((place, at));
                     }
                 }
@@ -255,5 +258,15 @@ impl<'a> Fates<'a> {
 }
 
 fn asked<T>(request: RequestId, what: &T, node: NodeId, at: Time) -> Fate<'_, T> {
-    Fate { request, what, node, asked: at, erased: None, released: None, arrived: None, told: None }
+    Fate {
+        request,
+        what,
+        node,
+        asked: at,
+        erased: None,
+        signed: None,
+        released: None,
+        arrived: None,
+        told: None,
+    }
 }

@@ -2,12 +2,13 @@
 
 use harrow_base::radio::{Command, Purpose};
 use harrow_base::{Duration, Time};
+use harrow_charter::MemberId;
 use harrow_node::Node;
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::fates::Fates;
 use harrow_scenario::spending::Spending;
-use harrow_scenario::{Draft, Figures, NodeId, Scenario, Usage, promises};
+use harrow_scenario::{Draft, Figures, NodeId, Scenario, Seen, Usage, promises};
 use harrow_sim::mischief::{Mischief, Prank, Trip};
 use harrow_sim::{Happening, Run, Simulation, Watcher};
 
@@ -321,4 +322,47 @@ fn an_overload_drains_in_the_six_hours_that_a_scenario_allows() {
 #[should_panic(expected = "the backlog has not cleared")]
 fn an_overload_drains_in_those_six_hours_on_one_channel() {
     assert!(overload(1, None).is_empty(), "the backlog has not cleared");
+}
+
+/// A member with no credit is paid while their handset is off. The two wards exchange totals, and then the payer and their
+/// ward go off for good, so the certificate never comes.
+#[test]
+fn a_taking_that_only_the_witnesses_know_of_can_be_spent_and_not_exceeded() {
+    let mut draft = Recipe { relays: 28, handsets: 12, members: 12, ..QUIET }.draw(1);
+    let founded = Scenario::found(&draft).unwrap();
+    let seats = |member| founded.charter.witnesses(MemberId::at(member));
+    let are_apart = |&(one, other): &(usize, usize)| seats(one).iter().all(|it| !seats(other).contains(it));
+    let (ann, ben) = (0..12).flat_map(|one| (0..12).map(move |other| (one, other))).find(are_apart).unwrap();
+    let cal = (0..12).find(|&it| it != ben && seats(it) == seats(ben)).unwrap();
+    draft.members[ben].credit_limit = 0;
+    let handset = |member: usize| draft.members[member].handset.clone();
+    let pay = |id: &str, payer, payee, amount| {
+        let [payer, payee] = [payer, payee].map(|it| format!("m{it}"));
+        Verb::Pay { id: id.into(), payer, payee, amount, handset: None }
+    };
+    let story = [
+        (50.0, Verb::Off { node: handset(ben) }),
+        (100.0, pay("taking", ann, ben, 500)),
+        (300.0, Verb::Off { node: handset(ann) }),
+        (14_500.0, Verb::On { node: handset(ben) }),
+        (15_000.0, pay("covered", ben, cal, 500)),
+        (16_000.0, pay("beyond", ben, cal, 1)),
+    ];
+    let outage = (1..=7).map(|seat| (14_400.0, Verb::Off { node: format!("m{ann}.w{seat}") }));
+    draft.events = story.into_iter().chain(outage).map(|(t, verb)| Line { t, verb }).collect();
+    draft.sort_events();
+    draft.settings.end_s = 8.0 * 3600.0;
+    let scenario = Scenario::found(&draft).unwrap();
+    let run = Simulation::new(&scenario, Mischief { is_warm: true, ..Mischief::default() }, ()).finish();
+
+    let arrived = Fates::of(&scenario, &run.record).payments.into_iter().map(|it| it.arrived.is_some());
+    assert_eq!(Vec::from_iter(arrived), [false, true, false]);
+    let audit = run.record.history.iter().find_map(|(_, seen)| match seen {
+        Seen::Audit(balances) => Some([ann, ben, cal].map(|it| balances[&MemberId::at(it)])),
+        _ => None,
+    });
+    assert_eq!(audit, Some([-500, 0, 500]));
+    let broken = Vec::from_iter(promises::check(&scenario, &run.record).into_iter().map(|it| it.promise));
+    assert!(broken.contains(&"nothing stays pending"));
+    assert!(!broken.iter().any(|it| it.contains("limit")), "{broken:?}");
 }

@@ -15,6 +15,9 @@ const AUDIT_LAG: Duration = Duration::from_secs(3600);
 impl Inquiry<'_> {
     /// Looks for any order of events in which every payment was affordable: each is granted as soon as it is
     /// signed, next in line and covered, and no payee may have held it before that.
+    ///
+    /// A payee can spend what their witnesses know of, without its certificate. So a signed payment that stays pending counts
+    /// for its payee. That breaks a promise by itself, so no record passes for it.
     pub(super) fn check_limits(&mut self) {
         let signed = |certified: &Certified| certified.signed.unwrap_or(certified.received);
         let mut room: Vec<i128> =
@@ -23,12 +26,16 @@ impl Inquiry<'_> {
         for (&(payer, _), certified) in &self.fates.certified {
             queues[payer.index()].push_back(certified);
         }
-        let mut signings: Vec<_> =
-            self.fates.certified.values().map(|paid| (signed(paid), paid.taking.payer)).collect();
+        let mut signings: Vec<(_, _, i128)> =
+            self.fates.certified.values().map(|paid| (signed(paid), paid.taking.payer, 0)).collect();
+        let pending =
+            self.fates.payments.iter().filter(|it| it.arrived.or(it.erased).is_none() && it.told.is_none());
+        signings.extend(pending.filter_map(|it| Some((it.signed?, it.what.payee, it.what.amount.into()))));
         signings.sort();
         let mut early = Vec::new();
-        for (now, signer) in signings {
-            let mut payers = vec![signer];
+        for (now, member, undelivered) in signings {
+            room[member.index()] += undelivered;
+            let mut payers = vec![member];
             while let Some(payer) = payers.pop().map(MemberId::index) {
                 while let Some(paid) = queues[payer]
                     .pop_front_if(|next| signed(next) <= now && i128::from(next.taking.amount) <= room[payer])
