@@ -51,7 +51,8 @@ test("a sheet is previewed, a bad one pays nobody, and a good one pays each line
 
   await recover(valley);
   await expect.poll(async () => (await read(valley, "Ada", "statement")).count).toBe(3);
-  writeFileSync(file, "Name,Amount,Note\nBruno,10.50,Hedging\n");
+  await expect(paySheet("Name,Amount,Note\nBruno,11,Hedging\n")).rejects.toThrow("a sheet of this name had 10.50");
+  writeFileSync(file, "Name,Amount,Note\nBruno,10.50,hedging\nEdith,1,\n");
   expect(await read(valley, "Ada", "pay-sheet", file, "--name", "Wages, March", "--accept")).toMatchObject({ count: 0 });
 });
 

@@ -2,7 +2,7 @@
 //!
 //! Each line's id comes from the sheet's name, its payee and its note. So a sheet that is given again pays only its new lines.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use aide::axum::ApiRouter;
@@ -36,8 +36,6 @@ use crate::names::spelling;
 const LINES_MAX: usize = 500;
 const AMOUNT: Column = &["amount", "sum", "pay", "wage", "wages"];
 const NOTE: Column = &["note", "notes", "description", "reference", "memo"];
-/// Another handset's payment of this age may have been this sheet's.
-const LATELY_S: u64 = 40 * 86_400;
 
 #[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -104,7 +102,7 @@ async fn pay(
         if accept {
             Import { faults: sheet.faults.clone(), ..Import::default() }.check().map_err(Problem::unfit)?;
             for Entry { id, purchase, .. } in entries {
-                let made = turn.node.pay_as(turn.now, id, purchase, Terms::MayBeOld, Novelty::MayBeRepeat);
+                let made = turn.node.pay_as(turn.now, id, purchase, Terms::MayBeOld, Novelty::MayHaveChanged);
                 made.map_err(|error| {
                     Problem::invalid(format!("{error}. Give the sheet again later, for the rest"))
                 })?;
@@ -158,12 +156,7 @@ fn preview(turn: &Turn<Handset>, payer: MemberId, entries: &[Entry], import: Imp
     let (charter, payments) = (turn.node.charter(), payments_of(turn.node, payer));
     let room = Funds::of(turn.node, payer, &payments).room;
     let payments = BTreeMap::from_iter(payments.iter().map(|it| (it.request, it)));
-    let lately = turn
-        .node
-        .past_payments(payer)
-        .into_iter()
-        .filter(|it| turn.node.date(turn.now).since(it.1).as_secs() < LATELY_S);
-    let paid_elsewhere = BTreeSet::from_iter(lately.filter_map(|(order, _)| Some(order.payment()?.0)));
+    let past = turn.node.past_payments(payer);
     let mut lines = Vec::new();
     for &Entry { line, id, ref purchase } in entries {
         let (payee, made) = (charter.member(purchase.payee).name.to_owned(), payments.get(&id));
@@ -171,18 +164,21 @@ fn preview(turn: &Turn<Handset>, payer: MemberId, entries: &[Entry], import: Imp
             |order: Order| if order.payment().is_some() { State::Unreceipted } else { State::Refused };
         let earlier =
             made.map(|it| State::of(it)).or_else(|| turn.node.first_try(id, purchase).map(state_of));
-        match (made, earlier) {
-            (Some(made), _) if made.purchase != *purchase => faults.push(format!(
-                "line {line}: a sheet of this name had {} and “{}” for “{payee}”: put that back, or give this sheet another name",
-                show(made.purchase.amount), made.purchase.note
-            )),
-            (_, Some(State::Refused | State::Released)) => notes.push(format!(
+        let changed = match made {
+            Some(made) => (made.purchase != *purchase)
+                .then(|| format!("{} and “{}”", show(made.purchase.amount), made.purchase.note)),
+            None => {
+                past.iter().find(|it| purchase.was_changed_since(id, &it.0)).map(|it| show(it.0.amount()))
+            }
+        };
+        if let Some(terms) = changed {
+            faults.push(format!(
+                "line {line}: a sheet of this name had {terms} for “{payee}”: put that back, or give this sheet another name"
+            ));
+        } else if matches!(earlier, Some(State::Refused | State::Released)) {
+            notes.push(format!(
                 "Line {line} was refused or cancelled before, and is not tried again: pay it by hand, or on a sheet of another name."
-            )),
-            (_, None) if paid_elsewhere.contains(&purchase.payee) => notes.push(format!(
-                "Another handset of yours has paid “{payee}” lately. Look in the statement before you pay line {line}."
-            )),
-            _ => {}
+            ));
         }
         lines.push(Line {
             line,

@@ -90,7 +90,7 @@ impl Keyed {
 
     /// Whether it may have been keyed in on another disk first, which then gave it the same mark.
     pub(super) fn may_be_repeat(&self, request: RequestId) -> bool {
-        Mark::new(self.mark).names(self.purchase.mark(request))
+        self.purchase.is_named_by(request, Mark::new(self.mark))
     }
 
     /// Whether it may yet be signed.

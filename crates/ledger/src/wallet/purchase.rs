@@ -25,18 +25,33 @@ impl Purchase {
     }
 
     /// The mark that every device gives this request. Certified orders bear it, so the way to work it out must never change.
-    pub(super) fn mark(&self, request: RequestId) -> u32 {
-        // A client may leave a refund's sum to the disk, and two disks can differ.
-        let amount = if self.paid_for.refund_of().is_some() { Amount::ZERO } else { self.amount };
-        let fields = (request, self.payer, self.payee, amount, &self.note, self.paid_for);
+    pub fn mark(&self, request: RequestId, novelty: Novelty) -> u32 {
+        let (amount, note) = match novelty {
+            Novelty::MayHaveChanged => (Amount::ZERO, ""),
+            // A client may leave a refund's sum to the disk, and two disks can differ.
+            _ if self.paid_for.refund_of().is_some() => (Amount::ZERO, &*self.note),
+            _ => (self.amount, &*self.note),
+        };
+        let fields = (request, self.payer, self.payee, amount, note, self.paid_for);
         let bytes = postcard::to_allocvec(&fields).expect("a request is plain data");
         let [a, b, c, d, ..] = blake3::derive_key("harrow 2027 mark", &bytes);
         u32::from_be_bytes([a, b, c, d]) & !Mark::TAKEOVER
     }
 
+    pub(super) fn is_named_by(&self, request: RequestId, mark: Mark) -> bool {
+        [Novelty::MayBeRepeat, Novelty::MayHaveChanged].iter().any(|&it| mark.names(self.mark(request, it)))
+    }
+
     /// Whether another disk made this order for the same request.
     pub fn was_tried_by(&self, request: RequestId, order: &Order) -> bool {
-        self.fits(order) && order.mark.is_some_and(|it| it.names(self.mark(request)))
+        self.fits(order) && order.mark.is_some_and(|it| self.is_named_by(request, it))
+    }
+
+    /// Whether it did so while the request had another sum.
+    pub fn was_changed_since(&self, request: RequestId, order: &Order) -> bool {
+        order.pays(self.payee)
+            && !self.fits(order)
+            && order.mark.is_some_and(|it| self.is_named_by(request, it))
     }
 
     /// Whether an order that names this request can stand for it: it pays what was asked, or pays nothing.
@@ -80,4 +95,6 @@ pub enum Novelty {
     New,
     /// Its id may have been given to another disk.
     MayBeRepeat,
+    /// The same, and perhaps with another sum or note, since its id comes from what it is for: a month's rent, or a sheet's line.
+    MayHaveChanged,
 }

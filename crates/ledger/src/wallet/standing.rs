@@ -1,13 +1,14 @@
 //! Standing orders, and the rule that pays no month twice.
 //!
-//! A standing order is a row on the payer's disk. Each month it yields one *instalment*: an ordinary request, whose id
-//! comes from the order and the month. So one disk keys a month in once, and another that repeats it finds its order.
+//! A standing order is a row on the payer's disk. Each month it yields one *instalment*: an ordinary request, whose id and
+//! mark come from the order and the month, and not from the terms. So one disk keys a month in once, and another finds the
+//! month's order, whatever date it was paid under.
 //!
-//! That is not enough. A lost disk may have paid the month under other terms, or so long ago that no witness can show the
-//! order. So the row also has a *watermark*: a number of the account below which no month that is still to come can have been
-//! paid. An instalment goes unasked only if all that was spent since is accounted for, either as this disk's own payments or
+//! That is not enough. A lost disk may have paid the month so long ago that no witness can show the order. So the row also
+//! has a *watermark*: a number of the account below which no month that is still to come was paid, unless by a false date.
+//! An instalment goes unasked only if all that was spent since is accounted for, either as this disk's own payments or
 //! as payments to someone else. Otherwise it is [held](super::Payer::hold). So is any request for which the device meets such
-//! a payment later, which covers the numbers that it has yet to pass. `tests/model/standing.rs` checks this.
+//! a payment later, which covers the numbers that it has yet to pass. `tests/model/standing.rs` checks both.
 
 use alloc::string::String;
 use alloc::vec::Vec;

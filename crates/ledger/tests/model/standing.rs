@@ -2,14 +2,18 @@
 //!
 //! The account is a list, and a life that is left alone is an old backup. Two things are taken from the other models: a
 //! life pays only at the head, and a pending request is held when its life passes a payment to the same payee or a number
-//! that it cannot see. Nothing is taken from the search for a repeated id, nor from the pause after a takeover, so the
-//! watermark alone must keep the rule. The member never lets a doubtful instalment go.
+//! that it cannot see. Nothing is taken from the pause after a takeover, and the member never lets a doubtful instalment go.
+//!
+//! One search hides any order from any life, and takes nothing from marks, so the watermark alone must keep the rule. In the
+//! other the date goes back and each life has its own sum, and the witnesses show every order.
 
 use std::collections::{BTreeSet, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use harrow_base::Time;
 use harrow_charter::{Amount, MemberId, Tenure};
+use harrow_ledger::papers::{Deed, Mark, Order};
+use harrow_ledger::wallet::Novelty;
 use harrow_ledger::wallet::standing::{
     Month, Spending, Spent, StandingOrder, StandingTerms, Today, Watermark,
 };
@@ -19,8 +23,14 @@ const GROCER: MemberId = MemberId(2);
 const MONTHS: Month = 3;
 const LIVES: usize = 2;
 
-/// Rent is for a month, and groceries are not.
-type Payment = (Amount, Option<Month>);
+/// Rent is for a month and has a mark, and groceries are not.
+type Payment = (Amount, Option<(Month, u32)>);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Fault {
+    LostHistory,
+    FalseDate { is_put_right: bool },
+}
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 struct Life {
@@ -30,19 +40,22 @@ struct Life {
     order: Option<StandingOrder>,
     keyed: BTreeSet<Month>,
     pending: Option<Payment>,
+    /// Another life's rent, where marks are looked at.
+    past: Vec<Order>,
+    rise: u64,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct World {
+    fault: Fault,
     month: Month,
     account: Vec<Payment>,
     lives: Vec<Life>,
 }
 
 impl Life {
-    /// The sum never changes, since only the search for a repeated id would mind that.
     fn set_terms(&mut self, month: Month) {
-        let (payer, note, amount) = (MemberId(0), "rent".into(), 50.try_into().unwrap());
+        let (payer, note, amount) = (MemberId(0), "rent".into(), (50 + self.rise).try_into().unwrap());
         let terms = StandingTerms {
             payer,
             payee: LANDLORD,
@@ -62,8 +75,12 @@ impl Life {
     fn run(&mut self, today: Today) {
         let spending = || Spending { head: self.head, listed: self.listed.clone() };
         for due in self.order.iter_mut().flat_map(|it| it.fall_due(today, Tenure::default(), spending)) {
-            if self.keyed.insert(due.month) && !due.is_doubtful {
-                self.pending = Some((due.purchase.amount, Some(due.month)));
+            let (request, purchase) = (due.request, &due.purchase);
+            let is_its_own =
+                |it| purchase.was_tried_by(request, it) || purchase.was_changed_since(request, it);
+            if self.keyed.insert(due.month) && !due.is_doubtful && !self.past.iter().any(is_its_own) {
+                let mark = purchase.mark(request, Novelty::MayHaveChanged);
+                self.pending = Some((purchase.amount, Some((due.month, mark))));
             }
         }
     }
@@ -80,16 +97,26 @@ impl Life {
 impl World {
     fn steps(&self, at: usize) -> Vec<Self> {
         let (life, month, mut next) = (&self.lives[at], self.month, Vec::new());
+        let is_history_lost = self.fault == Fault::LostHistory;
         next.push_mut(self.clone()).lives[at].set_terms(month);
         for is_due in [false, true] {
             next.push_mut(self.clone()).lives[at].run(Today { month, is_due });
         }
         if let Some(&payment) = self.account.get(life.head.next as usize) {
-            for is_own in [Some(false), None] {
-                next.push_mut(self.clone()).lives[at].pass(payment, is_own);
+            let life = &mut next.push_mut(self.clone()).lives[at];
+            if let (amount, Some((_, mark))) = payment
+                && !is_history_lost
+            {
+                let order = Order::plain(MemberId(0), life.head.next, Deed::Pay { payee: LANDLORD, amount });
+                life.past.push(Order { mark: Some(Mark::new(mark)), ..order });
+            }
+            life.pass(payment, Some(false));
+            if is_history_lost {
+                next.push_mut(self.clone()).lives[at].pass(payment, None);
             }
         } else {
-            let groceries = Some((50.try_into().unwrap(), None)).filter(|it| !self.account.contains(it));
+            let groceries = Some((50.try_into().unwrap(), None))
+                .filter(|it| is_history_lost && !self.account.contains(it));
             for payment in life.pending.into_iter().chain(groceries) {
                 let world = next.push_mut(self.clone());
                 world.account.push(payment);
@@ -98,7 +125,7 @@ impl World {
         }
         if self.lives.len() < LIVES {
             for other in [life.clone(), Life::default()] {
-                next.push_mut(self.clone()).lives.push(other);
+                next.push_mut(self.clone()).lives.push(Life { rise: (!is_history_lost).into(), ..other });
             }
         }
         next
@@ -107,18 +134,32 @@ impl World {
 
 #[test]
 fn no_month_is_paid_twice_unasked() {
-    let mut left = vec![World { month: 0, account: Vec::new(), lives: vec![Life::default()] }];
+    search(Fault::LostHistory);
+}
+
+#[test]
+fn nor_if_the_date_was_ahead_and_the_sum_has_changed() {
+    search(Fault::FalseDate { is_put_right: false });
+}
+
+fn search(fault: Fault) {
+    let mut left = vec![World { fault, month: 0, account: Vec::new(), lives: vec![Life::default()] }];
     let (mut seen, mut most, hasher) = (HashSet::new(), 0, BuildHasherDefault::<DefaultHasher>::new());
     while let Some(world) = left.pop() {
         // Lives are alike, so their order does not matter.
         let lives = BTreeSet::from_iter(world.lives.iter().map(|it| hasher.hash_one(it)));
-        if !seen.insert(hasher.hash_one((world.month, &world.account, world.lives.len(), lives))) {
+        if !seen.insert(hasher.hash_one((world.fault, world.month, &world.account, world.lives.len(), lives)))
+        {
             continue;
         }
-        let paid = Vec::from_iter(world.account.iter().filter_map(|it| it.1));
+        let paid = Vec::from_iter(world.account.iter().filter_map(|it| Some(it.1?.0)));
         assert_eq!(paid.len(), BTreeSet::from_iter(&paid).len(), "{:?}", world.account);
         most = most.max(paid.len());
         left.extend((0..world.lives.len()).flat_map(|at| world.steps(at)));
+        if world.fault == (Fault::FalseDate { is_put_right: false }) {
+            let fault = Fault::FalseDate { is_put_right: true };
+            left.extend((0..world.month).map(|month| World { fault, month, ..world.clone() }));
+        }
         left.extend((world.month + 1 < MONTHS).then(|| World { month: world.month + 1, ..world }));
     }
     println!("{} states", seen.len());
@@ -131,7 +172,7 @@ fn a_life_that_has_missed_only_groceries_pays_unasked() {
     life.pass((50.try_into().unwrap(), None), Some(false));
     life.set_terms(0);
     life.run(Today { month: 0, is_due: true });
-    assert_eq!(life.pending, Some((50.try_into().unwrap(), Some(0))));
+    assert_eq!(life.pending.map(|(sum, rent)| (sum.hundredths(), rent.unwrap().0)), Some((50, 0)));
 }
 
 #[test]

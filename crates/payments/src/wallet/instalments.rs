@@ -21,7 +21,7 @@ impl Wallet {
             if purse.payer.payments().get(request).is_some() {
                 continue;
             }
-            if let Err(error) = purse.pay(turn, request, purchase, Terms::MayBeOld, Novelty::MayBeRepeat) {
+            if let Err(error) = purse.pay(turn, request, purchase, Terms::MayBeOld, Novelty::MayHaveChanged) {
                 tracing::warn!(payer = payer.0, month, %error, "an instalment waits");
                 order = saved.clone();
                 break;

@@ -221,8 +221,7 @@ impl Payer {
         let is_in_doubt = self.doubts_disk() || self.has_stood_down();
         let is_refused = !is_in_doubt && self.refuses_at_once(&purchase, takings, cx.charter);
         let mark = cx.dice.random();
-        let stage =
-            is_refused.then_some(Stage::Done(Outcome::Refused)).or(self.first_stage(&purchase, false));
+        let stage = is_refused.then_some(Stage::Done(Outcome::Refused)).or(self.first_stage(&purchase, None));
         let binding = if stage.is_some() || is_in_doubt { Binding::Id } else { self.bind(cx) };
         self.take(cx, request, purchase, mark, binding);
         // A refusal is saved with the request itself, so no backup can hold one without the other.

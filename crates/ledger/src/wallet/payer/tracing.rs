@@ -17,7 +17,7 @@ use super::{Payer, TakingsBounds};
 use crate::papers::{HistoryAnswer, HistoryQuery, Nonce, Order, Stamp};
 use crate::rules::Seq;
 use crate::wallet::history::{Agreed, Gap};
-use crate::wallet::{Binding, Context, Epoch, HistoryReader, Keyed, Outcome, Purchase, Stage};
+use crate::wallet::{Binding, Context, Epoch, HistoryReader, Keyed, Novelty, Outcome, Purchase, Stage};
 
 /// How far the search for one request has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,12 +68,14 @@ impl Payer {
         cx: &mut Context,
         request: RequestId,
         purchase: Purchase,
+        novelty: Novelty,
         takings: TakingsBounds,
     ) {
-        let (first_try, stage) = (self.first_try(request, &purchase), self.first_stage(&purchase, true));
+        let (first_try, stage) =
+            (self.first_try(request, &purchase), self.first_stage(&purchase, Some(request)));
         // A refusal takes a void, which the next try must find. A retired key can neither sign one nor pay that try.
         let is_refused = self.is_retired() && self.refuses_at_once(&purchase, takings, cx.charter);
-        let mark = purchase.mark(request);
+        let mark = purchase.mark(request, novelty);
         self.take(cx, request, purchase, mark, Binding::Id);
         if let Some((order, date)) = first_try {
             self.adopt(cx, request, &order, date);
@@ -83,15 +85,15 @@ impl Payer {
     }
 
     /// That of a new request which cannot join the line: an order that the device has passed may duplicate it, or the
-    /// handset has stood down.
-    pub(super) fn first_stage(&self, purchase: &Purchase, may_be_repeat: bool) -> Option<Stage> {
+    /// handset has stood down. `repeated` is its id, if it may be a repeat.
+    pub(super) fn first_stage(&self, purchase: &Purchase, repeated: Option<RequestId>) -> Option<Stage> {
         #[cfg(feature = "lying")]
         if self.skips_claims {
             return None;
         }
         let is_doubtful = self.has_stood_down()
-            || self.past.orders().any(|(order, _)| may_duplicate(order, purchase, may_be_repeat));
-        let unseen = self.past.unlisted_span().filter(|_| may_be_repeat || purchase.tag().is_some());
+            || self.past.orders().any(|(order, _)| may_duplicate(order, purchase, repeated));
+        let unseen = self.past.unlisted_span().filter(|_| repeated.is_some() || purchase.tag().is_some());
         unseen
             .map(|span| Stage::Tracing(Trace::of_new(span, is_doubtful)))
             .or(is_doubtful.then_some(Stage::Held))
@@ -120,7 +122,7 @@ impl Payer {
     /// For an order that the disk does not know, unless the member has said that the request is wanted all the same.
     pub(super) fn may_be_duplicate(&self, request: RequestId, keyed: &Keyed, order: &Order) -> bool {
         !self.confirmed.contains(&request)
-            && may_duplicate(order, &keyed.purchase, keyed.may_be_repeat(request))
+            && may_duplicate(order, &keyed.purchase, keyed.may_be_repeat(request).then_some(request))
     }
 
     /// Has the query seek every such order.
@@ -268,9 +270,10 @@ enum Reading {
 }
 
 /// For an order that the disk does not know.
-fn may_duplicate(order: &Order, purchase: &Purchase, may_be_repeat: bool) -> bool {
+fn may_duplicate(order: &Order, purchase: &Purchase, repeated: Option<RequestId>) -> bool {
     purchase.sale().is_some() && purchase.has_subject_of(order)
-        || may_be_repeat && may_be_first_try(order, purchase)
+        || repeated
+            .is_some_and(|id| may_be_first_try(order, purchase) || purchase.was_changed_since(id, order))
 }
 
 /// It pays just the same, and does not say under which id it was asked for.
