@@ -29,6 +29,9 @@ pub enum Origin {
     /// An earlier release opened it with a number that no order bears. This is its verdict at the upgrade: it is paid by
     /// what was linked to it before that tick. Whatever is linked later is only received.
     Untagged { proven_until: Tick, may_be_paid: bool },
+    /// A new request by radio, at a till that may have forgotten takings. It has an old one's number if its client has
+    /// used an id again.
+    Unchecked,
 }
 
 /// How the till stood when a sale was opened. It is kept with the sale.
@@ -69,24 +72,20 @@ impl SaleOpening {
 
     /// Whether a taking that is linked to the sale counts towards it, or `None` if the till cannot tell.
     ///
-    /// A leased number can be foreseen, and a new request by radio has an old one's if its client uses an id again. The stall
-    /// has already had a payment that bore it before the sale was opened. Where the till may have forgotten it, only its stamp can say that it is newer.
-    pub fn accepts(
-        self,
-        number: SaleNumber,
-        is_request: bool,
-        opened_on: Option<Time>,
-        tender: &Tender,
-    ) -> Option<bool> {
+    /// A leased number can be foreseen, so a till gives one out only once it holds all that its earlier lives were paid.
+    /// Whatever it hears later is then new to it, and no date need say so.
+    pub fn accepts(self, number: SaleNumber, opened_on: Option<Time>, tender: &Tender) -> Option<bool> {
         let is_for_it = matches!(self.origin, Origin::Untagged { .. })
             || SaleNumber::borne_by(tender.order) == Some(number);
         if !is_for_it || tender.certified < self.first_tick(number) {
             return Some(false);
         }
-        let is_foreseeable =
-            number.leased().is_some() || is_request && number.is_drawn() && self.origin == Origin::New;
         let is_newer = |stamp| opened_on.is_some_and(|it| Stamp::at(it - DATES_APART_MAX) <= stamp);
-        tender.recovered_from.filter(|_| is_foreseeable).is_none_or(is_newer).then_some(true)
+        tender
+            .recovered_from
+            .filter(|_| self.origin == Origin::Unchecked)
+            .is_none_or(is_newer)
+            .then_some(true)
     }
 
     /// For an order that bears the number, and pays the price or does not. Other sales may have had an earlier release's tag,

@@ -11,7 +11,7 @@ use super::Message;
 use super::address::AddressWire;
 use crate::papers::{
     BroughtForward, Certificate, Challenge, Check, Checkpoint, Endorsed, Nonce, OpenPayments, PAGE_BYTES,
-    Reference, RunningTotals, Seats, Stamp, Total, Voucher, Wire,
+    Reference, RunningTotals, SaleNumber, Seats, Stamp, Total, Voucher, Wire,
 };
 use crate::rules::Seq;
 
@@ -80,14 +80,16 @@ pub struct AskTotals {
 }
 wire_fields!(AskTotals { to, held, page, challenge });
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AskListing {
     pub member: MemberId,
     pub held: Total,
     pub page: u32,
     pub salt: Nonce,
+    /// Their payments are wanted, however old.
+    pub sales: Vec<SaleNumber>,
 }
-wire_fields!(AskListing { member, held, page, salt });
+wire_fields!(AskListing { member, held, page, salt, sales });
 
 /// One seat's unsigned word on its ward's payments to a member.
 #[derive(Clone, Debug, PartialEq, Eq)]

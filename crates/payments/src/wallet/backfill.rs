@@ -6,6 +6,7 @@
 //! The sum would hide any name that was left out, so the till takes it only once it has read three seats' lists.
 
 use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_charter::keys::AgreementKey;
@@ -16,7 +17,9 @@ use rand::seq::IteratorRandom;
 use super::drawer::Drawer;
 use super::till::Till;
 use crate::message::{AskListing, Listing, Message, Nonce, Request, Try, holds_tag, notifying_seats};
-use crate::papers::{BroughtForward, Download, Endorsed, Reference, Seat, Seats, Stamp, Total, Verified};
+use crate::papers::{
+    BroughtForward, Download, Endorsed, Reference, SaleNumber, Seat, Seats, Stamp, Total, Verified,
+};
 use crate::parameters::backfill::*;
 use crate::query::Query;
 use crate::rules::{Seq, VOUCHERS};
@@ -192,7 +195,7 @@ impl Drawer {
     }
 
     /// `since_start` is the first stamp after the till's start.
-    pub fn tend_backfill(&mut self, turn: &mut Turn, since_start: Stamp) {
+    pub fn tend_backfill(&mut self, turn: &mut Turn, since_start: Stamp, left_open: &[SaleNumber]) {
         if self.backfill.due().is_none_or(|due| turn.now < due) {
             return;
         }
@@ -202,15 +205,19 @@ impl Drawer {
         }
         let Some(attempt) = self.backfill.query.poll(turn) else { return };
         let seat = self.backfill.choose_seat(turn, attempt);
-        let Backfill { wanted, step, silences, asked, .. } = &mut self.backfill;
+        let Backfill { wanted, step, silences, asked, listers, .. } = &mut self.backfill;
         let (member, ward) = (self.held.payee(), self.held.ward());
         let request = match step {
             _ if !wanted.is_empty() => {
                 Request::Reissue((wanted.iter().copied().take(REISSUED_MAX).collect(), Some(since_start)))
             }
             &mut Step::List { page, .. } => {
-                let salt = asked.map_or_else(|| Nonce(turn.dice.random()), |it| it.salt);
-                Request::Listing(*asked.insert(AskListing { member, held: self.held.total(), page, salt }))
+                let salt = asked.as_ref().map_or_else(|| Nonce(turn.dice.random()), |it| it.salt);
+                // One list has left a difference, and a sum would not say which sales it has paid.
+                let sales = if listers.count() > 0 { left_open.into() } else { Vec::new() };
+                Request::Listing(
+                    asked.insert(AskListing { member, held: self.held.total(), page, salt, sales }).clone(),
+                )
             }
             Step::Base | Step::Done => Request::BroughtForward(member),
             Step::Cut(_, cut) => Request::Page((cut.manifest.name(), cut.next_page())),
@@ -224,14 +231,15 @@ impl Drawer {
         let is_held = self.holds(listing.total);
         let (held, backfill) = (&self.held, &mut self.backfill);
         let Step::List { page, has_lacked, lister } = backfill.step else { return };
-        let Some(asked) = backfill.asked.filter(|it| it.page == page && backfill.wanted.is_empty()) else {
+        let Some(asked) = backfill.asked.as_ref().filter(|it| it.page == page && backfill.wanted.is_empty())
+        else {
             return;
         };
         let has_answered = |&relay: &RelayId| {
             from == Address::Relay(relay)
                 && listing.tag
                     == listing.tag_for(
-                        (held.ward(), asked),
+                        (held.ward(), asked.clone()),
                         key,
                         &turn.charter.relay(relay).key,
                         turn.charter,

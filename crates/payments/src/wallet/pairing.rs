@@ -85,7 +85,7 @@ impl Sale {
 
     /// Its customer, if a lost disk may have sent them the same request.
     pub fn asked_before(&self) -> Option<MemberId> {
-        self.customer.filter(|_| self.opening.origin != Origin::New)
+        self.customer.filter(|_| !matches!(self.opening.origin, Origin::New | Origin::Unchecked))
     }
 
     /// For an unpaid sale: lapses it if it is known to be old enough, and dates it if it has no date yet. Says whether it
@@ -364,7 +364,7 @@ impl Till {
             let given_back = |it: &Order| refunds_of.get(&(it.payer, it.seq)).into_iter().flatten();
             let refunds = given_back(order).map(|&(ticks, amount)| (asked_at(ticks, at), amount)).collect();
             let tender = Tender { order, certified, recovered_from, refunds };
-            let verdict = sale.opening.accepts(sale.number, sale.customer.is_some(), sale.opened_on, &tender);
+            let verdict = sale.opening.accepts(sale.number, sale.opened_on, &tender);
             account.may_be_paid |= verdict.is_none();
             if verdict == Some(true) {
                 let makes_up = || {

@@ -57,14 +57,24 @@ impl Wallet {
         let is_first = !core::mem::replace(&mut purse.till.has_sales, true);
         purse.till.traded_at = Some(turn.now);
         let opened_on = turn.carrier.has_time().then(|| turn.date());
+        let has_caught_up = purse.till.has_caught_up();
         let number = (terms.number_of_request())
             .or_else(|| {
-                purse.payer.take_sale_number(&mut turn.context(), Leased::hour_of(opened_on?), terms.amount)
+                let hour = Leased::hour_of(opened_on?);
+                // It can be foreseen, and an earlier life may have been paid with it.
+                purse
+                    .payer
+                    .take_sale_number(&mut turn.context(), hour, terms.amount)
+                    .filter(|_| has_caught_up)
             })
             .unwrap_or_else(|| SaleNumber::drawn(turn.dice.random()));
         let SaleTerms { id, seller, amount, customer, note } = terms;
         let (customer, novelty) = customer.unzip();
-        let origin = if novelty == Some(Novelty::MayBeRepeat) { Origin::MayBeRepeat } else { Origin::New };
+        let origin = match novelty {
+            Some(Novelty::New) if !has_caught_up => Origin::Unchecked,
+            Some(Novelty::New) | None => Origin::New,
+            Some(_) => Origin::MayBeRepeat,
+        };
         let opening = SaleOpening { tick: purse.till.tick(turn), origin };
         if is_first || purse.payer.wants_lease() {
             self.handle_timeout(turn);

@@ -4,7 +4,9 @@
 //! has forgotten some. Until a check has shown that it lacks none, it has only bounds: it spends by the
 //! lower and refuses by the upper.
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Duration, Time};
@@ -29,6 +31,7 @@ use super::today::Today;
 use super::unseen::Unseen;
 use crate::message::Message;
 use crate::papers::{Certificate, Order, Record, SaleLink, SaleNumber, Stamp};
+use crate::parameters::backfill::SALES_SOUGHT_MAX;
 use crate::parameters::checks::PROMPTED_GAP;
 use crate::rules::Seq;
 use crate::turn::{Turn, earliest};
@@ -41,6 +44,10 @@ pub struct Till {
     pub(super) is_guest: bool,
     /// The member had opened sales before the start.
     pub has_sales: bool,
+    /// The sales from before the start that a forgotten life may have been paid for: those that are open, and then the latest.
+    pub(super) left_open: Vec<SaleNumber>,
+    /// It has been whole since the start.
+    was_whole: bool,
     pub checker: Checker,
     /// One for each ward.
     pub drawers: Vec<Drawer>,
@@ -80,7 +87,18 @@ impl Till {
             return Err(SALES.damaged());
         }
         let (links, started_at) = (Links::load(member, disk, turn.charter)?, turn.now);
+        let paid = BTreeSet::from_iter(
+            links.iter().filter(|it| it.certified.is_some()).map(|it| (it.sale(), it.order.amount())),
+        );
+        let mut open = Vec::from_iter(sales.iter().map(|(_, sale)| sale).filter(|it| {
+            it.seller == member
+                && it.number.is_unique()
+                && !paid.contains(&(Some(it.number), it.amount.into()))
+        }));
+        open.sort_by_key(|it| Reverse((it.is_open(), it.opening.tick)));
         Ok(Self {
+            left_open: open.iter().take(SALES_SOUGHT_MAX).map(|it| it.number).collect(),
+            was_whole: false,
             member,
             is_guest,
             has_sales: sales.iter().any(|(_, sale)| sale.seller == member),
@@ -148,6 +166,12 @@ impl Till {
         let is_older = sale.opened_on.zip(whole_from).is_some_and(|(opened_on, from)| opened_on < from);
         let summed = |drawer: &Drawer| if is_older { drawer.summed() } else { 0 };
         self.drawers.iter().map(|drawer| lacking(drawer) + summed(drawer)).sum::<i128>() >= owed
+    }
+
+    /// Whether it holds or has counted every payment that an earlier life was shown.
+    pub(super) fn has_caught_up(&mut self) -> bool {
+        self.was_whole = self.was_whole || self.is_whole();
+        self.was_whole
     }
 
     pub fn at_least(&self) -> i128 {
@@ -405,9 +429,10 @@ impl Till {
             self.checker = Checker::new(turn.now, self.checker.standing);
         }
         self.tend_check(turn);
+        self.has_caught_up();
         let since_start = self.today.first_stamp(turn);
         for drawer in &mut self.drawers {
-            drawer.tend_backfill(turn, since_start);
+            drawer.tend_backfill(turn, since_start, &self.left_open);
             drawer.shortfall.handle_timeout(turn, self.member, drawer.held.ward(), since_start);
         }
     }

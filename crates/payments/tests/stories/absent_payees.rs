@@ -112,7 +112,7 @@ fn assert_empty_pages_hide_nothing(has_more: bool) {
                 continue;
             };
             let ask = exchange.said.iter().rev().find_map(|(.., it)| match it {
-                Message::Ask { request: Request::Listing(ask), .. } => Some(*ask),
+                Message::Ask { request: Request::Listing(ask), .. } => Some(ask.clone()),
                 _ => None,
             });
             (listing.payments, listing.has_more) = (Vec::new(), has_more);

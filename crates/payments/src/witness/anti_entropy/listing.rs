@@ -7,7 +7,7 @@ use harrow_charter::MemberId;
 use harrow_ledger::witness::Books;
 
 use crate::message::{AskListing, Listing, Message, Route};
-use crate::papers::{Order, Total};
+use crate::papers::{Order, SaleNumber, Total};
 use crate::parameters::backfill::{CLOSED_MAX, LISTED_MAX};
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -40,21 +40,23 @@ fn short_list(books: &Books, member: MemberId, shortfall: Total) -> Option<Vec<(
     (lacking == Total::ZERO).then_some(named)
 }
 
-/// All the member's payments in the log, and those in the archive that may lack a receipt.
-fn full_list(books: &Books, member: MemberId) -> Vec<(MemberId, Seq)> {
-    let logged = latest_payments_to(books, member).map(|order| (order.payer, order.seq));
-    logged.chain(books.archived_and_unreceipted(member)).collect()
+/// All the member's payments in the log, and those in the archive that may lack a receipt or pay one of these sales.
+fn full_list(books: &Books, member: MemberId, sales: &[SaleNumber]) -> Vec<(MemberId, Seq)> {
+    let archived = (!sales.is_empty()).then(|| books.archived_payments_to(member)).into_iter().flatten();
+    let sought = archived.filter(|it| it.paid_for.sale().is_some_and(|sale| sales.contains(&sale)));
+    let named = latest_payments_to(books, member).chain(sought).map(|order| (order.payer, order.seq));
+    named.chain(books.archived_and_unreceipted(member)).collect()
 }
 
 /// Newest first. A payee who lacks none is short of one that has votes and no certificate here, so the seat sees to those.
 pub(super) fn list_payments(turn: &mut Turn, me: &Replica, ask: AskListing, route: Route) -> Events {
-    let (AskListing { member, held, page, salt: tag }, books) = (ask, me.core.books());
+    let (&AskListing { member, held, page, salt: tag, .. }, books) = (&ask, me.core.books());
     let total = books.paid_by(me.ward, member);
     let short = (page == 0).then(|| short_list(books, member, total - held)).flatten();
     let short = short.filter(|it| it.len() <= LISTED_MAX);
     // The till takes what is not named as a sum, with no certificates. So a seat that may lack some names none.
     let is_able = me.core.has_sought_history() || me.is_awake() && short.is_some();
-    let named = short.unwrap_or_else(|| full_list(books, member));
+    let named = short.unwrap_or_else(|| full_list(books, member, &ask.sales));
     let mut unexplained = named.into_iter().skip((page as usize).saturating_mul(LISTED_MAX));
     let payments = Vec::from_iter(unexplained.by_ref().take(LISTED_MAX));
     let mut listing = match me.core.is_lying() {

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use harrow_base::RequestId;
-use harrow_base::disk::Disk;
+use harrow_base::disk::{Disk, Writes};
+use harrow_base::{Duration, RequestId};
 use harrow_charter::Address;
-use harrow_ledger::papers::{Leased, Order, SaleNumber, Stamp};
+use harrow_ledger::papers::{Certificate, Leased, Order, SaleNumber, Stamp};
 use harrow_payments::message::Message;
-use harrow_payments::wallet::pairing::{Sale, Till};
+use harrow_payments::wallet::pairing::{SALES, Sale, Till};
 use harrow_payments::wallet::{Novelty, Outcome, PaidFor, SaleTerms};
 
 use super::{anns_order, buy, tell};
@@ -204,11 +204,54 @@ fn a_payment_that_was_made_ahead_of_its_sale_does_not_pay_it() {
         let disk = if is_forgotten { image } else { exchange.copy_disk(VENDOR) };
         exchange.lose(|_, _, it| answers_check(it));
         exchange.restart_from(handset(VENDOR), disk);
-        let sale = sell_under_lease(&mut exchange);
+        for _ in 0..10 {
+            let other = exchange.ring_up(SaleTerms::new(RequestId(0), VENDOR, amount(1)));
+            assert!(other.number.is_drawn(), "an unchecked till gave out a number that can be foreseen");
+            exchange.wait_s(10);
+        }
+        exchange.heal();
+        exchange.wait_s(900);
+        let sale = sell(&mut exchange);
         assert_eq!(sale.number, foreseen);
         show(&mut exchange, &certificate);
-        assert_eq!(verdicts(&mut exchange, [&sale]), [(!is_forgotten).then_some(false)]);
+        assert_eq!(verdicts(&mut exchange, [&sale]), [Some(false)]);
     }
+}
+
+#[test]
+fn a_sale_is_paid_though_its_payers_date_is_behind_and_the_till_is_unchecked() {
+    for is_opened_before_start in [false, true] {
+        let mut exchange = Exchange::new();
+        exchange.wait_s(86_400);
+        let mut sale = sell_under_lease(&mut exchange);
+        exchange.lose(|_, _, it| answers_check(it));
+        exchange.switch_on(handset(VENDOR));
+        for _ in (0..10).filter(|_| !is_opened_before_start) {
+            exchange.wait_s(10);
+            sale = sell(&mut exchange);
+        }
+        exchange.switch_off(handset(ANN));
+        let order = Order { paid_for: PaidFor::Sale(sale.number), ..anns_order(0) };
+        let certificate = exchange.certify_as_ann(order, Stamp::at(exchange.now - Duration::from_secs(900)));
+        show(&mut exchange, &certificate);
+        assert_eq!(verdicts(&mut exchange, [&sale]), [Some(true)]);
+    }
+}
+
+#[test]
+fn a_sale_that_was_open_on_a_disk_from_a_week_ago_is_shown_as_paid() {
+    let mut exchange = Exchange::new();
+    let sale = sell_under_lease(&mut exchange);
+    let mut image = Writes::default();
+    SALES.put(&mut image, &sale.id, &sale);
+    let mut disk = exchange.copy_disk(VENDOR);
+    disk.extend(image.0.into_iter().map(|(key, value)| (key, value.unwrap())));
+    buy(&mut exchange, handset(ANN), sale.number.0);
+    trade(&mut exchange, ANN, VENDOR);
+    exchange.wait_s(2 * WEEK_S);
+    exchange.restart_from(handset(VENDOR), disk);
+    exchange.settle();
+    assert_eq!((exchange.balance(VENDOR), verdicts(&mut exchange, [&sale])), (750, [Some(true)]));
 }
 
 #[test]
@@ -264,7 +307,10 @@ fn a_till_takes_a_lease_though_its_own_payment_waits_for_a_check() {
     exchange.lose(|_, _, it| answers_check(it));
     exchange.switch_on(handset(VENDOR));
     let payment = exchange.pay(VENDOR, BEN, 100);
-    sell_under_lease(&mut exchange);
+    (0..3).for_each(|_| _ = sell(&mut exchange));
+    exchange.wait_s(4000);
+    let is_lease = |it: &Certificate| it.batch.orders.iter().any(|order| order.lease().is_some());
+    assert!(exchange.wallet(VENDOR).last_certificates().any(is_lease), "the till takes no lease");
     assert_eq!(exchange.outcome(payment), None);
 }
 
