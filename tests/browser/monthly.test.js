@@ -5,6 +5,7 @@ import { expect, follow, heading, inspect, loseAnswer, pays, press, problem, res
 
 const PIN = { HARROW_PIN: "2468", HARROW_NEW_PIN: "2468" };
 const month = (date = new Date()) => date.toLocaleDateString("sv").slice(0, 7);
+const noonOfSecond = (ahead) => new Date(new Date().getFullYear(), new Date().getMonth() + ahead, 2, 12);
 const read = async (valley, member, ...words) => JSON.parse(await valley.cli(member, [...words, "--json"], PIN));
 const taken = async (valley, member) => (await read(valley, member, "takings")).map(({ amount }) => amount);
 const orders = (valley) => read(valley, "Ada", "standing-order", "list");
@@ -116,18 +117,20 @@ test("dues are announced and set up in two taps, and the desk lists who owes", a
   await expect(ada.getByRole("region")).toHaveCount(0);
 });
 
-test("an order that is due as it is set up goes at once, though its day was before the founding", async ({ valley }) => {
-  test.skip(new Date().getDate() === 1 && new Date().getHours() < 5, "its hour may not have come");
-  await setRent(valley, "10", "--first-month", month());
-  expect(await instalments(valley)).toHaveLength(1);
-  await expect.poll(() => taken(valley, "Hugo")).toEqual([1000]);
+test.describe("in a valley that is founded on the second", () => {
+  test.use({ leaps: noonOfSecond(1) });
+
+  test("an order that is due as it is set up goes at once, though its day was before the founding", async ({ valley }) => {
+    await setRent(valley, "10", "--first-month", month(noonOfSecond(1)));
+    expect(await instalments(valley)).toHaveLength(1);
+    await expect.poll(() => taken(valley, "Hugo")).toEqual([1000]);
+  });
 });
 
 test.describe("over months", () => {
   test.use({ leaps: true, demoOptions: [["--quiet", "--speed", "20"], { scope: "test" }] });
   // A demo's handset that has never paid takes itself for a blank one at its next start, and so would pause its orders.
   test.beforeEach(({ valley }) => pays(valley, "Ada", "Bruno", "1"));
-  const noonOfSecond = (ahead) => new Date(new Date().getFullYear(), new Date().getMonth() + ahead, 2, 12);
 
   test("rent is paid once a month across a restore, and statements and reports agree", async ({ valley }) => {
     test.setTimeout(1_800_000);

@@ -1,8 +1,8 @@
-import { expect, inspect, press, test } from "./valley.js";
+import { dirname } from "node:path";
+import { PROGRAM, expect, inspect, press, test } from "./valley.js";
 
-// The program `pocket` that `scripts/pocket --build` makes.
-const FIRMWARE = process.env.HARROW_POCKET;
-test.skip(!FIRMWARE, "it needs the emulated board's firmware");
+// The program `pocket` that `scripts/pocket --build` makes. `scripts/test` runs that.
+const FIRMWARE = process.env.HARROW_POCKET ?? `${dirname(PROGRAM)}/../boards/thumbv8m.main-none-eabihf/release/pocket`;
 test.use({ demoOptions: [["--quiet", "--speed", "3", "--pocket", FIRMWARE], { scope: "test" }], viewport: { width: 1280, height: 1000 } });
 
 test("the demo's pocket handset writes a text, keeps it through a power cut, and can be made blank", async ({ valley, page }) => {

@@ -62,7 +62,7 @@ export async function addressOf(demo) {
 export const test = base.extend({
   demoOptions: [["--quiet", "--speed", "10", "--visitor", MALLORY], { option: true }],
 
-  /** With this, `valley.leapTo(date)` sets every clock of the valley. It needs libfaketime. */
+  /** With this, `valley.leapTo(date)` sets every clock of the valley. A date is that of its founding. It needs libfaketime. */
   leaps: [false, { option: true }],
 
   async valley({ context, demoOptions, leaps }, use, info) {
@@ -71,7 +71,7 @@ export const test = base.extend({
       writeFileSync(`${offsetFile}.new`, `+${Math.round((date - Date.now()) / 1000)}`);
       renameSync(`${offsetFile}.new`, offsetFile);
     };
-    if (leaps) leapTo(Date.now());
+    if (leaps) leapTo(leaps === true ? Date.now() : leaps);
     const faked = { LD_PRELOAD: FAKETIME, FAKETIME_TIMESTAMP_FILE: offsetFile, FAKETIME_CACHE_DURATION: "1", FAKETIME_DONT_FAKE_MONOTONIC: "1", NO_FAKE_STAT: "1" };
     const demo = spawn(PROGRAM, ["demo", ...demoOptions], { stdio: ["ignore", "pipe", "inherit"], env: { ...process.env, ...(leaps && faked) } });
     const [ended, link, wrongs] = [once(demo, "exit"), await addressOf(demo), []];
