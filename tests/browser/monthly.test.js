@@ -33,7 +33,7 @@ test("a sheet is previewed, a bad one pays nobody, and a good one pays each line
   await preview("Name,Amount\nBruno,150\nHugo,150\n");
   await expect(problem(ada)).toContainText("the lines come to 300.00, and 200.00 is left to spend");
   const file = test.info().outputPath("wages.csv");
-  const paySheet = (rows) => (writeFileSync(file, rows), valley.cli("Ada", ["pay-sheet", file, "--name", "wages, march", "--accept"]));
+  const paySheet = (rows) => (writeFileSync(file, rows), valley.cli("Ada", ["pay-sheet", file, "--name", "wages, march", "--accept"], PIN));
   await expect(paySheet("Name,Amount\nBruno,10\nNobody,5\n")).rejects.toThrow("line 3");
   expect(await read(valley, "Ada", "payments")).toEqual([]);
 
