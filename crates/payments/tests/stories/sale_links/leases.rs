@@ -218,6 +218,14 @@ fn a_payment_that_was_made_ahead_of_its_sale_does_not_pay_it() {
     }
 }
 
+fn pay_by_a_date_that_is_behind(exchange: &mut Exchange, sale: &Sale) {
+    exchange.switch_off(handset(ANN));
+    let order = Order { paid_for: PaidFor::Sale(sale.number), ..anns_order(0) };
+    let certificate = exchange.certify_as_ann(order, Stamp::at(exchange.now - Duration::from_secs(900)));
+    show(exchange, &certificate);
+    assert_eq!(verdicts(exchange, [sale]), [Some(true)], "the till cannot tell");
+}
+
 #[test]
 fn a_sale_is_paid_though_its_payers_date_is_behind_and_the_till_is_unchecked() {
     for is_opened_before_start in [false, true] {
@@ -230,12 +238,20 @@ fn a_sale_is_paid_though_its_payers_date_is_behind_and_the_till_is_unchecked() {
             exchange.wait_s(10);
             sale = sell(&mut exchange);
         }
-        exchange.switch_off(handset(ANN));
-        let order = Order { paid_for: PaidFor::Sale(sale.number), ..anns_order(0) };
-        let certificate = exchange.certify_as_ann(order, Stamp::at(exchange.now - Duration::from_secs(900)));
-        show(&mut exchange, &certificate);
-        assert_eq!(verdicts(&mut exchange, [&sale]), [Some(true)]);
+        pay_by_a_date_that_is_behind(&mut exchange, &sale);
     }
+}
+
+#[test]
+#[should_panic(expected = "the till cannot tell")]
+fn and_so_is_a_request_by_radio() {
+    let mut exchange = Exchange::new();
+    exchange.wait_s(86_400);
+    exchange.lose(|_, _, it| answers_check(it));
+    exchange.switch_on(handset(VENDOR));
+    let terms = SaleTerms::new(RequestId(1), VENDOR, amount(450));
+    let sale = exchange.ring_up(SaleTerms { customer: Some((ANN, Novelty::New)), ..terms });
+    pay_by_a_date_that_is_behind(&mut exchange, &sale);
 }
 
 #[test]
