@@ -16,6 +16,10 @@ pub enum Tear {
     All,
 }
 
+impl Tear {
+    pub const EACH: [Self; 4] = [Self::Nothing, Self::FirstHalf, Self::SomeBits, Self::All];
+}
+
 #[derive(Clone)]
 pub struct Cells {
     pub bytes: Vec<u8>,

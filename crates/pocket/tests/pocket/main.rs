@@ -1,5 +1,6 @@
 mod chip;
 mod joining;
+mod ordeal;
 mod routine;
 mod screens;
 mod store;

@@ -9,7 +9,6 @@ use rand::{Rng, SeedableRng};
 use crate::chip::{Chip, Tear};
 
 const SECTORS: usize = 32;
-const TEARS: [Tear; 4] = [Tear::Nothing, Tear::FirstHalf, Tear::SomeBits, Tear::All];
 
 /// Mostly a few short rows, of which some are far busier than others. Now and then one that spans sectors.
 fn draw(dice: &mut Dice) -> Writes {
@@ -53,7 +52,7 @@ fn a_power_cut_at_any_write_leaves_each_save_whole_or_absent() {
     save_until_failure(&mut open(&uncut), &mut Dice::seed_from_u64(1), SAVES);
     assert!(uncut.0.borrow().erasures.iter().all(|&it| it >= 3), "the log goes round, with checkpoints");
 
-    for (write, tear) in (0..uncut.writes()).flat_map(|write| TEARS.map(|tear| (write, tear))) {
+    for (write, tear) in (0..uncut.writes()).flat_map(|write| Tear::EACH.map(|tear| (write, tear))) {
         let (mut chip, mut dice) = (Chip::new(SECTORS), Dice::seed_from_u64(1));
         let mut store = open(&chip);
         // The second cut comes while it is mending what the first has left.
@@ -168,4 +167,12 @@ fn damage_to_both_copies_is_reported_and_leaves_rows_of_one_moment() {
         reported += usize::from(found.health() == Health::Damaged);
     }
     assert!(reported > 100);
+}
+
+#[test]
+fn cuts_wear_and_spoilt_bytes_together_lose_nothing_in_silence() {
+    for seed in 0..300 {
+        println!("seed {seed}");
+        crate::ordeal::play(&Dice::seed_from_u64(seed).random::<[u8; 300]>());
+    }
 }
