@@ -28,7 +28,7 @@ export const isRequest = ({ progress, body }) => !progress && REQUEST.test(body)
  */
 export function standingOf({ body, at_s, written_s }, heard, payments) {
   const [, price, note, sale] = body.match(REQUEST) ?? [];
-  const [amount, now_s, isBill] = [readMoney(price), me.account.now_s, body.startsWith(t`Bill`)];
+  const [amount, now_s, isBill] = [readMoney(price), me.account.now_s, body.startsWith("Bill")];
   const standing = payments.filter(({ state }) => ["pending", "completed", "unreceipted"].includes(state));
   // Tills of 0.5.0 and before drew numbers again, so a payment from long before the request may be another sale's.
   const isFromBefore = (/** @type {Made} */ made) => made.keyed_s < at_s && at_s <= now_s;
@@ -38,7 +38,7 @@ export function standingOf({ body, at_s, written_s }, heard, payments) {
   const byOthers = Math.max(0, ...heard.map((words) => words.match(OTHERS_PAID)).map((it) => (it?.[2] === sale ? readMoney(it[1]) : 0)));
   return {
     note, sale, given,
-    owed: heard.includes(t`Cancelled: do not pay ${price} (sale ${sale})`) ? 0 : Math.max(0, amount - given - byOthers),
+    owed: heard.includes(`Cancelled: do not pay ${price} (sale ${sale})`) ? 0 : Math.max(0, amount - given - byOthers),
     hasLapsed: !isBill && now_s - (written_s ?? at_s) > SALE_LIFE_S,
     state: parts.find((made) => made.amount === amount && !isFromBefore(made))?.state,
     earlier_s: forSale.findLast((made) => made.amount === amount && isFromBefore(made))?.keyed_s,
