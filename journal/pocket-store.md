@@ -24,6 +24,7 @@ What the tests found:
 | Fill it, restart, delete | A flash that had refused to grow had no room to delete | A save that grows must leave two sectors more |
 | Spoil every seventh byte | A flipped bit in the blank end of the last sector was taken for damage | Damage needs both copies to have been begun |
 | Spoil both copies | With the last sector's headers gone, the store opened as an older one and said nothing | A record's CRC covers its sector's number, so an orphan is recognised |
+| The fuzzer `flash`, after 254,000 lives | Only the next number was tried, and a worn or damaged sector uses one up. So that orphan passed in silence | As many numbers are tried as there are sectors |
 
 ## What fills it
 

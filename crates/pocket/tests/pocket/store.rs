@@ -176,3 +176,14 @@ fn cuts_wear_and_spoilt_bytes_together_lose_nothing_in_silence() {
         crate::ordeal::play(&Dice::seed_from_u64(seed).random::<[u8; 300]>());
     }
 }
+
+#[test]
+fn the_loss_of_the_newest_sector_is_reported_though_the_one_before_was_worn() {
+    let chip = Chip::new(SECTORS);
+    chip.0.borrow_mut().endurance[1] = 0;
+    open(&chip).save(Writes([(vec![0x20], Some(vec![1]))].into())).unwrap();
+    for half in [0, SECTOR_BYTES / 2] {
+        chip.0.borrow_mut().bytes[2 * SECTOR_BYTES + half] ^= 1;
+    }
+    assert_eq!(open(&chip).health(), Health::Damaged);
+}
