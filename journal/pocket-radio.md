@@ -44,3 +44,8 @@ A wrong guess: that a week on 2,000 mAh was a matter of instructions and airtime
 | **The board asks its host for each input, through semihosting** | Chosen. It needs no interrupt, takes no processor while it waits, and the host uses the Linux handset's driver |
 
 So QEMU proves the firmware on the processor, in the memory, against real relay processes. It proves no peripheral.
+
+## A week on a charge
+
+By the estimate in [handset.md](../docs/handset.md#battery), listening and sleep take 9 to 12 of the 10 to 16 mA, and computing and sending take 2%. So no change to the node gains a day.
+Stopping the crystal in sleep could save up to 3 mA, and cannot be tried without a board. The parts now have an 18650 cell of 3,500 mAh in place of a flat one of 2,000, which makes the case thicker. That is arithmetic, and no current was measured.
