@@ -44,3 +44,15 @@ test("a language that is picked stays, and the steward's pages stay in English",
   await expect(heading(sam, "Members")).toBeVisible();
   await expect(sam.locator("html")).toHaveAttribute("lang", "en");
 });
+
+test("a cancelled request has no button in another language", async ({ valley }) => {
+  await valley.api("Bruno", "/v1/sales", { id: 1, amount: 450, customer: "Ada" });
+  const ada = await valley.open("Ada", "more");
+  await ada.getByLabel("Language").selectOption("es");
+  await expect(heading(ada, "Más")).toBeVisible();
+  const log = (await valley.open("Ada", "chat?name=Bruno")).getByRole("log");
+  await expect(log.getByRole("link")).toHaveText("Pagar 4.50");
+  await valley.api("Bruno", "/v1/sales/1/cancel", {});
+  await expect(log).toContainText("Cancelled: do not pay");
+  expect(await log.getByRole("link").count()).toBe(0);
+});

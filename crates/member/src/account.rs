@@ -32,6 +32,11 @@ impl State {
         }
     }
 
+    /// Of a payment that another device made. That may have had the receipt, and shown it as completed.
+    pub fn of_past(handset: &Handset, member: MemberId, seq: u32) -> Self {
+        if handset.awaits_receipt(member, seq) { Self::Unreceipted } else { Self::Completed }
+    }
+
     pub fn is_paid(self) -> bool {
         matches!(self, Self::Completed | Self::Unreceipted)
     }

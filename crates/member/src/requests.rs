@@ -2,16 +2,17 @@
 
 use alloc::format;
 use alloc::string::String;
+use alloc::vec::Vec;
 
-use harrow_base::Duration;
-use harrow_charter::Amount;
-use harrow_node::{Payment, SaleNumber};
+use harrow_base::{Duration, Time};
+use harrow_charter::{Amount, MemberId};
+use harrow_node::{Handset, InboxEntry, SaleNumber};
 
-use crate::account::State;
+use crate::account::{State, payments_of};
 use crate::money;
 
 /// How long a sale waits to be paid. A bill waits for ever.
-pub const SALE_LIFE: Duration = Duration::from_secs(12 * 3600);
+const SALE_LIFE: Duration = Duration::from_secs(12 * 3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Asked<'a> {
@@ -54,15 +55,8 @@ impl<'a> Asked<'a> {
         )
     }
 
-    /// Of the member's payments to the stall, those for this sale that are paid or may yet be.
-    pub fn parts<'p>(&self, payments: &'p [Payment]) -> impl Iterator<Item = &'p Payment> + use<'p> {
-        let sale = Some(self.sale);
-        let stands = |it| State::of(it).is_paid() || State::of(it) == State::Pending;
-        payments.iter().filter(move |it| it.purchase.sale() == sale && stands(it))
-    }
-
     /// `heard` is all that the stall has written, and `given` what the member has paid for this sale.
-    pub fn owed<'t>(&self, heard: impl Iterator<Item = &'t str>, given: i128) -> Amount {
+    fn owed<'t>(&self, heard: impl Iterator<Item = &'t str>, given: i128) -> Amount {
         let part_in = |body: &str| {
             let part = money::parse(body.split(' ').nth(4)?).ok()?.try_into().ok()?;
             (self.paid_by_others(part) == body).then_some(part)
@@ -72,6 +66,101 @@ impl<'a> Asked<'a> {
             heard.filter_map(|body| if body == cancellation { Some(self.amount) } else { part_in(body) });
         let owed = i128::from(self.amount) - given - i128::from(waived.max().unwrap_or_default());
         u64::try_from(owed).ok().and_then(|it| it.try_into().ok()).unwrap_or_default()
+    }
+}
+
+/// A payment to the stall that is paid, or may yet be.
+struct Made {
+    amount: Amount,
+    sale: Option<SaleNumber>,
+    state: State,
+    at: Time,
+    refunded: i128,
+}
+
+/// What a member has heard from one stall, and paid to it on any disk. Each list is oldest first.
+pub struct Dealings {
+    now: Time,
+    heard: Vec<InboxEntry>,
+    made: Vec<Made>,
+}
+
+/// How one request stands.
+pub struct Standing<'a> {
+    pub entry: &'a InboxEntry,
+    pub asked: Asked<'a>,
+    /// By the member, less any part that came back before the price was made up.
+    pub given: i128,
+    pub owed: Amount,
+    pub has_lapsed: bool,
+    /// That of the member's payment of the whole price since it came.
+    pub state: Option<State>,
+    /// When they last paid its number and price before it came.
+    pub paid_before_at: Option<Time>,
+    /// When they last paid its price by name since.
+    pub paid_by_name_at: Option<Time>,
+}
+
+impl Dealings {
+    pub fn of(handset: &Handset, now: Time, member: MemberId, stall: MemberId) -> Self {
+        let texts = handset.post().into_iter().flat_map(|post| {
+            post.received(|it| (it.own, it.peer) == (member, stall))
+                .into_iter()
+                .map(|it| post.inbox_entry(&it))
+        });
+        let takings = handset.till(member, Vec::new(), |held, _| held.taking.payer == stall).paid;
+        let refunded = |seq: Option<u32>| -> i128 {
+            let refunds = takings.iter().filter(|it| seq.is_some() && it.refund_of == seq);
+            refunds.map(|it| i128::from(it.taking.amount)).sum()
+        };
+        let elsewhere = handset.past_payments(member).into_iter().filter_map(|(order, date)| {
+            let (_, amount) = order.payment().filter(|it| it.0 == stall)?;
+            let (state, at) =
+                (State::of_past(handset, member, order.seq), now - handset.date(now).since(date));
+            Some(Made { amount, sale: order.paid_for.sale(), state, at, refunded: refunded(Some(order.seq)) })
+        });
+        let own =
+            payments_of(handset, member).into_iter().filter(|it| it.purchase.payee == stall).map(|it| Made {
+                amount: it.purchase.amount,
+                sale: it.purchase.sale(),
+                state: State::of(&it),
+                at: it.keyed_at,
+                refunded: refunded(it.seq),
+            });
+        let made = elsewhere.chain(own).filter(|it| it.state.is_paid() || it.state == State::Pending);
+        // A request and all that alters one end so.
+        Self { now, heard: texts.filter(|it| it.text.body.ends_with(')')).collect(), made: made.collect() }
+    }
+
+    pub fn requests(&self) -> impl Iterator<Item = Standing<'_>> {
+        self.heard.iter().filter_map(|entry| Some(self.standing(entry, Asked::read(&entry.text.body)?)))
+    }
+
+    fn standing<'a>(&self, entry: &'a InboxEntry, asked: Asked<'a>) -> Standing<'a> {
+        let (came_at, price) = (entry.stored_at, i128::from(asked.amount));
+        let is_earlier = |it: &&Made| it.at < came_at && came_at <= self.now;
+        // Tills up to 0.5.0 drew a number again, so a payment from long before the request may be another sale's.
+        let is_anothers = |it: &&Made| {
+            !asked.sale.is_unique() && !asked.is_bill && is_earlier(it) && it.at + SALE_LIFE < came_at
+        };
+        let parts = self.made.iter().filter(|it| it.sale == Some(asked.sale) && !is_anothers(it));
+        // A refund of the payment that made up the price is a return of goods, and leaves nothing owing.
+        let given = parts.fold(0, |before, part| match before + i128::from(part.amount) {
+            sum if sum < price => sum - part.refunded,
+            sum => sum,
+        });
+        let whole = |sale| self.made.iter().filter(move |it| it.sale == sale && it.amount == asked.amount);
+        let written_at = came_at - entry.late_by.unwrap_or_default();
+        Standing {
+            entry,
+            asked,
+            given,
+            owed: asked.owed(self.heard.iter().map(|it| &*it.text.body), given),
+            has_lapsed: !asked.is_bill && self.now.since(written_at) > SALE_LIFE,
+            state: whole(Some(asked.sale)).find(|it| !is_earlier(it)).map(|it| it.state),
+            paid_before_at: whole(Some(asked.sale)).rfind(is_earlier).map(|it| it.at),
+            paid_by_name_at: whole(None).rfind(|it| !is_earlier(it)).map(|it| it.at),
+        }
     }
 }
 

@@ -9,15 +9,14 @@ use aide::axum::routing::get;
 use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
+use harrow_base::RequestId;
 use harrow_base::disk::{Table, Writes};
-use harrow_base::{RequestId, Time};
-use harrow_charter::MemberId;
-use harrow_member::requests::Asked;
-use harrow_node::{Handset, InboxEntry, Payment, Text};
+use harrow_charter::{Amount, MemberId};
+use harrow_member::requests::{Asked, Dealings, Standing};
+use harrow_node::{Handset, Text};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::account::payments_of;
 use super::forms::{self, NewSale, SaleForms, State};
 use super::till::{Listing, load_till};
 use super::{Caller, Household, Problem, Reply, sales};
@@ -45,8 +44,51 @@ pub struct Bill {
     pub at_s: f64,
 }
 
+/// A bill or another request by radio, as its customer has it.
+#[derive(Serialize, JsonSchema)]
+struct Request {
+    /// That of its text in the inbox.
+    number: u64,
+    sale: u64,
+    note: String,
+    given: i128,
+    owed: u64,
+    lapsed: bool,
+    /// That of the member's payment of the whole price since it came.
+    state: Option<State>,
+    paid_before_s: Option<f64>,
+    paid_by_name_s: Option<f64>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct Stall {
+    member: Option<String>,
+    with: String,
+}
+
 pub fn routes() -> ApiRouter<Arc<Household>> {
-    ApiRouter::new().api_route("/v1/bills", get(list).post(send))
+    ApiRouter::new().api_route("/v1/bills", get(list).post(send)).api_route("/v1/requests", get(requests))
+}
+
+async fn requests(caller: Caller, stall: Result<Query<Stall>, QueryRejection>) -> Reply<Vec<Request>> {
+    let Query(Stall { member, with }) = stall?;
+    let (own, stall) = (caller.own("member", member.as_deref())?, caller.anyone("with", &with)?);
+    let form = |it: Standing| Request {
+        number: it.entry.number,
+        sale: it.asked.sale.0,
+        note: it.asked.note.into(),
+        given: it.given,
+        owed: it.owed.hundredths(),
+        lapsed: it.has_lapsed,
+        state: it.state,
+        paid_before_s: it.paid_before_at.map(|at| at.as_secs_f64()),
+        paid_by_name_s: it.paid_by_name_at.map(|at| at.as_secs_f64()),
+    };
+    let ask = move |turn: Turn<Handset>| {
+        Ok(Json(Dealings::of(turn.node, turn.now, own, stall).requests().map(form).collect()))
+    };
+    caller.handle.ask(ask).await?
 }
 
 pub(super) fn load(turn: &Turn<Handset>) -> Result<BTreeSet<RequestId>, Problem> {
@@ -74,7 +116,7 @@ async fn send(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
 async fn list(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<Bills> {
     let own = caller.own("member", listing?.member.as_deref())?;
     let ask =
-        move |turn: Turn<Handset>| Ok(Json(Bills { sent: sent(&turn, own)?, to_pay: to_pay(&turn, own)? }));
+        move |turn: Turn<Handset>| Ok(Json(Bills { sent: sent(&turn, own)?, to_pay: to_pay(&turn, own) }));
     caller.handle.ask(ask).await?
 }
 
@@ -89,51 +131,25 @@ fn sent(turn: &Turn<Handset>, own: MemberId) -> Result<Vec<forms::Sale>, Problem
     Ok(open.map(|it| forms.unpaid(it)).collect())
 }
 
-fn to_pay(turn: &Turn<Handset>, own: MemberId) -> Result<Vec<Bill>, Problem> {
-    let mut inbox = turn.node.inbox();
-    inbox.retain(|it| it.text.recipient == own && it.text.body.ends_with(')'));
-    let (mut heard, mut seen) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-    let mut bills = Vec::new();
-    for InboxEntry { text: Text { sender, body, .. }, stored_at, .. } in &inbox {
-        match Asked::read(body) {
-            Some(it) => bills
-                .extend((it.is_bill && seen.insert((sender, it.sale))).then_some((*sender, it, stored_at))),
-            None => heard.entry(*sender).or_default().push(body.as_str()),
+fn to_pay(turn: &Turn<Handset>, own: MemberId) -> Vec<Bill> {
+    let is_bill = |it: &Text| it.recipient == own && Asked::read(&it.body).is_some_and(|it| it.is_bill);
+    let billers =
+        BTreeSet::from_iter(turn.node.inbox().iter().filter(|it| is_bill(&it.text)).map(|it| it.text.sender));
+    let mut bills = BTreeMap::new();
+    for payee in billers {
+        let (dealings, mut seen) = (Dealings::of(turn.node, turn.now, own, payee), BTreeSet::new());
+        let open = dealings.requests().filter(|it| it.asked.is_bill && seen.insert(it.asked.sale));
+        for Standing { entry, asked, owed, .. } in open.filter(|it| it.owed > Amount::ZERO) {
+            let bill = Bill {
+                payee: turn.node.charter().member(payee).name.into(),
+                sale: asked.sale.0,
+                amount: asked.amount.hundredths(),
+                owed: owed.hundredths(),
+                note: asked.note.into(),
+                at_s: entry.stored_at.as_secs_f64(),
+            };
+            bills.insert(entry.number, bill);
         }
     }
-    if bills.is_empty() {
-        return Ok(Vec::new());
-    }
-    let billers = BTreeSet::from_iter(bills.iter().map(|it| it.0));
-    let mut refunded = BTreeMap::<_, i128>::new();
-    for paid in load_till(turn, own, |held| billers.contains(&held.taking.payer))?.paid {
-        *refunded.entry((paid.taking.payer, paid.refund_of)).or_default() += i128::from(paid.taking.amount);
-    }
-    let stands = |it: &Payment| State::of(it).is_paid() || State::of(it) == State::Pending;
-    let made = payments_of(turn.node, own).into_iter().filter(stands);
-    let made = made.map(|it| (it.purchase.payment(), it.purchase.sale(), it.seq));
-    let past = turn.node.past_payments(own).into_iter();
-    let past = past.filter_map(|(it, _)| Some((it.payment()?, it.paid_for.sale(), Some(it.seq))));
-    let mut parts = BTreeMap::<_, Vec<_>>::new();
-    for ((payee, amount), sale, seq) in past.chain(made) {
-        let back = refunded.get(&(payee, seq)).filter(|_| seq.is_some()).unwrap_or(&0);
-        parts.entry((payee, sale)).or_default().push((i128::from(amount), back));
-    }
-    let still_owed = |(payee, asked, stored_at): (MemberId, Asked, &Time)| {
-        // A refund of the payment that made up the price is a return of goods, and leaves nothing owing.
-        let add = |given: i128, &(part, back): &(i128, &i128)| {
-            given + part - if given + part < asked.amount.into() { *back } else { 0 }
-        };
-        let given = parts.get(&(payee, Some(asked.sale))).into_iter().flatten().fold(0, add);
-        let owed = asked.owed(heard.get(&payee).into_iter().flatten().copied(), given).hundredths();
-        (owed > 0).then(|| Bill {
-            payee: turn.node.charter().member(payee).name.into(),
-            sale: asked.sale.0,
-            amount: asked.amount.hundredths(),
-            owed,
-            note: asked.note.into(),
-            at_s: stored_at.as_secs_f64(),
-        })
-    };
-    Ok(bills.into_iter().filter_map(still_owed).collect())
+    bills.into_values().collect()
 }

@@ -97,11 +97,7 @@ fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<(MemberId, Source, 
             stamped_s: None,
             with: charter.member(payee).name.to_owned(),
             amount: -i128::from(amount),
-            // The other device may have had the receipt, and shown it as completed.
-            state: match turn.node.awaits_receipt(member, order.seq) {
-                true => State::Unreceipted,
-                false => State::Completed,
-            },
+            state: State::of_past(turn.node, member, order.seq),
             moved: true,
             kind: order.paid_for.refund_of().map_or(Kind::Payment, |_| Kind::RefundGiven),
             sale: order.paid_for.sale().map(|number| number.0),

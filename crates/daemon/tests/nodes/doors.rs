@@ -36,7 +36,7 @@ const HANDSET: Table = &[
     (Till, "POST", "sales sales/{id}/cancel directory/refresh"),
     (OwnPin, "GET", "account balances statement statement.csv payments payments/{id} takings receipt"),
     (OwnPin, "GET", "inbox inbox/changes texts texts/changes muted recent member feed notices witnesses"),
-    (OwnPin, "GET", "bills standing-orders"),
+    (OwnPin, "GET", "bills requests standing-orders"),
     (OwnPin, "POST", "bills pay-sheet standing-orders standing-orders/{id}/keep standing-orders/{id}/stop"),
     (OwnPin, "GET", "backup shelves charter phones upgrade"),
     (OwnPin, "POST", "payments payments/{id}/release payments/{id}/confirm refunds till/end-day zone"),

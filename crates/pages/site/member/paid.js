@@ -4,7 +4,7 @@
 import { get } from "../shared/api.js";
 import { nameToday } from "./me.js";
 
-/** @typedef {{ id: number | null, amount: number, refunded: number, seq: number | null, sale: number | null, state: string, keyed_s: number }} Made */
+/** @typedef {{ id: number | null, amount: number, seq: number | null, sale: number | null, state: string, keyed_s: number }} Made */
 
 /**
  * Oldest first, beginning with those that another handset made, or a disk that this one has replaced.
@@ -16,8 +16,5 @@ export async function paymentsTo(name) {
   /** @type {{ lines: (Omit<Made, "keyed_s"> & { with: string, at_s: number, own_seq: number | null })[] }} */
   const { lines } = await get("/v1/statement", { search: payee });
   const elsewhere = lines.filter((it) => it.with === payee && it.id == null && it.amount < 0);
-  /** @type {Made[]} */
-  const all = [...elsewhere.reverse().map((it) => ({ ...it, amount: -it.amount, seq: it.own_seq, keyed_s: it.at_s })), ...await get("/v1/payments", { payee })];
-  const refunds = lines.filter((it) => it.with === payee && it.amount > 0 && it.own_seq != null);
-  return all.map((made) => ({ ...made, refunded: refunds.filter((it) => it.own_seq === made.seq).reduce((sum, it) => sum + it.amount, 0) }));
+  return [...elsewhere.reverse().map((it) => ({ ...it, amount: -it.amount, seq: it.own_seq, keyed_s: it.at_s })), ...await get("/v1/payments", { payee })];
 }

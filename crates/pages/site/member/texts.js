@@ -7,8 +7,7 @@ import { go, link, wake } from "../shared/shell.js";
 import { composer } from "./composer.js";
 import { directory } from "./directory.js";
 import { me, nameToday, personRow, time } from "./me.js";
-import { paymentsTo } from "./paid.js";
-import { answer, isRequest, standingOf } from "./requests.js";
+import { answer, markRequests } from "./requests.js";
 import { unreadTexts } from "./unread.js";
 import { markSentAgain, sendButton } from "./unsent.js";
 
@@ -118,7 +117,6 @@ export function chat({ name = "", archived }) {
     wake();
   };
   const older = h("button.plain.small", { onclick }, t`Show older`);
-  const otherFolder = follower("/v1/inbox", { archived: !archived, with: name, last: TEXTS_SHOWN });
   const writing = composer(name);
   return {
     title: theirs(name),
@@ -133,11 +131,7 @@ export function chat({ name = "", archived }) {
       if (!archived) showUnread(all[0]?.name);
       writing.see(all);
       markSentAgain(all);
-      if (all.some(isRequest)) {
-        const [payments, { items }] = [await paymentsTo(name), await otherFolder()];
-        const heard = [...items, ...all].filter(({ progress }) => !progress).map(({ body }) => body);
-        for (const text of all.filter(isRequest)) text.request = standingOf(text, heard, payments);
-      }
+      await markRequests(name, all);
       showEach(log, all.slice(-last), bubble);
       older.hidden = !hasOlder;
     },

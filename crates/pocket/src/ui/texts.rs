@@ -6,12 +6,9 @@ use alloc::vec::Vec;
 
 use harrow_base::RequestId;
 use harrow_charter::{Amount, MemberId};
-use harrow_member::account::{payments_of, sum};
 use harrow_member::money;
-use harrow_member::requests::{Asked, SALE_LIFE};
-use harrow_node::{
-    BODY_BYTES_MAX, Heading, InboxEntry, OutboxEntry, PaidFor, Post, Purchase, Request, Text, TextFolder,
-};
+use harrow_member::requests::{Asked, Dealings, Standing};
+use harrow_node::{BODY_BYTES_MAX, Heading, OutboxEntry, PaidFor, Post, Purchase, Request, Text, TextFolder};
 
 use super::form::{Field, Form, Step};
 use super::{Page as Any, Page::Texts, age, home, list, paying, sentence};
@@ -129,33 +126,20 @@ fn received(device: &Device, own: MemberId, number: u64) -> Option<Form> {
     let (peer, written_at) = (entry.text.sender, entry.stored_at - entry.late_by.unwrap_or_default());
     let mut form = Form::new(&format!("From {}", device.name(peer))).live().line(&entry.text.body);
     form = form.soft(format!("Written: {}", age(device.now, written_at)));
-    if let Some(asked) = Asked::read(&entry.text.body) {
-        let has_lapsed = !asked.is_bill && device.now.since(written_at) > SALE_LIFE;
-        form = request(form, device, &entry, asked, has_lapsed)?;
+    if Asked::read(&entry.text.body).is_some() {
+        let dealings = Dealings::of(device.handset()?, device.now, own, peer);
+        form = request(form, dealings.requests().find(|it| it.entry.number == number)?);
     }
     let form = form.choice("Reply", move |_, _| Ok(Step::Replace(Texts(Page::Write(peer)))));
     Some(form.choice("Delete", move |device, _| delete(device, [number].into(), [].into())))
 }
 
-fn request(form: Form, device: &Device, entry: &InboxEntry, asked: Asked, has_lapsed: bool) -> Option<Form> {
-    let (handset, post, Text { sender: payee, recipient: payer, .. }) =
-        (device.handset()?, post(device)?, entry.text.clone());
-    let mut payments = payments_of(handset, payer);
-    payments.retain(|it| it.purchase.payee == payee);
-    let elsewhere =
-        handset.past_payments(payer).into_iter().filter(|(it, _)| it.paid_for.sale() == Some(asked.sale));
-    let elsewhere =
-        elsewhere.filter_map(|(it, _)| it.payment()).filter(|it| it.0 == payee).map(|it| i128::from(it.1));
-    let given = sum(asked.parts(&payments)) + elsewhere.sum::<i128>();
-    let heard = Vec::from_iter(
-        post.received(|it| (it.own, it.peer) == (payer, payee)).iter().map(|it| post.inbox_entry(it)),
-    );
-    let amount = asked.owed(heard.iter().map(|it| &*it.text.body), given);
-
+fn request(form: Form, Standing { entry, asked, given, owed: amount, has_lapsed, .. }: Standing) -> Form {
+    let Text { sender: payee, recipient: payer, .. } = entry.text;
     let form = form.when(given > 0, |form| {
         form.styled(Style::Warning, format!("Your payments for it come to {}.", money::show(given)))
     });
-    Some(if amount == Amount::ZERO {
+    if amount == Amount::ZERO {
         form.when(given == 0, |form| {
             form.styled(Style::Warning, "It is cancelled, or someone else has paid it.")
         })
@@ -165,7 +149,7 @@ fn request(form: Form, device: &Device, entry: &InboxEntry, asked: Asked, has_la
         let purchase =
             Purchase { payer, payee, amount, note: asked.note.into(), paid_for: PaidFor::Sale(asked.sale) };
         form.open(format!("Pay {}", money::show(amount)), Any::Paying(paying::Page::Confirm(purchase)))
-    })
+    }
 }
 
 fn sent(device: &Device, own: MemberId, request: RequestId) -> Option<Form> {
