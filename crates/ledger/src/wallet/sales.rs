@@ -29,9 +29,9 @@ pub enum Origin {
     /// An earlier release opened it with a number that no order bears. This is its verdict at the upgrade: it is paid by
     /// what was linked to it before that tick. Whatever is linked later is only received.
     Untagged { proven_until: Tick, may_be_paid: bool },
-    /// A new request by radio, at a till that may have forgotten takings. It has an old one's number if its client has
-    /// used an id again.
-    Unchecked,
+    /// The till may have forgotten takings, and one may bear this number: a leased one can be foreseen, and a request by
+    /// radio has an old one's if its client uses an id again. Only a stamp can then say that a payment is since its start.
+    Unchecked { since_start: Duration },
 }
 
 /// How the till stood when a sale was opened. It is kept with the sale.
@@ -72,20 +72,17 @@ impl SaleOpening {
 
     /// Whether a taking that is linked to the sale counts towards it, or `None` if the till cannot tell.
     ///
-    /// A leased number can be foreseen, so a till gives one out only once it holds all that its earlier lives were paid.
-    /// Whatever it hears later is then new to it, and no date need say so.
+    /// A till that holds all that its earlier lives were paid knows that what it hears later is new, with no date.
     pub fn accepts(self, number: SaleNumber, opened_on: Option<Time>, tender: &Tender) -> Option<bool> {
         let is_for_it = matches!(self.origin, Origin::Untagged { .. })
             || SaleNumber::borne_by(tender.order) == Some(number);
         if !is_for_it || tender.certified < self.first_tick(number) {
             return Some(false);
         }
-        let is_newer = |stamp| opened_on.is_some_and(|it| Stamp::at(it - DATES_APART_MAX) <= stamp);
-        tender
-            .recovered_from
-            .filter(|_| self.origin == Origin::Unchecked)
-            .is_none_or(is_newer)
-            .then_some(true)
+        let (Origin::Unchecked { since_start }, Some(stamp)) = (self.origin, tender.recovered_from) else {
+            return Some(true);
+        };
+        opened_on.is_some_and(|it| Stamp::at(it - since_start.max(DATES_APART_MAX)) <= stamp).then_some(true)
     }
 
     /// For an order that bears the number, and pays the price or does not. Other sales may have had an earlier release's tag,

@@ -85,7 +85,7 @@ impl Sale {
 
     /// Its customer, if a lost disk may have sent them the same request.
     pub fn asked_before(&self) -> Option<MemberId> {
-        self.customer.filter(|_| !matches!(self.opening.origin, Origin::New | Origin::Unchecked))
+        self.customer.filter(|_| !matches!(self.opening.origin, Origin::New | Origin::Unchecked { .. }))
     }
 
     /// For an unpaid sale: lapses it if it is known to be old enough, and dates it if it has no date yet. Says whether it

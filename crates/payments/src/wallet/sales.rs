@@ -4,8 +4,8 @@ use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{Duration, RequestId};
 use harrow_charter::{Amount, MemberId};
 use harrow_ledger::wallet::{Novelty, Origin, SaleOpening, Tick};
 use rand::Rng;
@@ -21,6 +21,10 @@ pub const TICKS: Table<MemberId, Tick> = Table::new(0x28);
 /// A till keeps so many sales, and at least so many of the takings that name one, however old they are.
 /// It is five market days at the busiest stall.
 pub const SALES_KEPT: usize = 10_000;
+
+/// Until it is checked, a till tells a new payment of a leased number by a stamp since its start. It draws its numbers for so
+/// long, which is how far behind a payer's date may then be. To draw until the check doubles a market's waits.
+const UNCHECKED_LEASE_WAIT: Duration = Duration::from_secs(3600);
 
 /// What a stallholder rings up.
 #[derive(Clone, Debug)]
@@ -57,23 +61,21 @@ impl Wallet {
         let is_first = !core::mem::replace(&mut purse.till.has_sales, true);
         purse.till.traded_at = Some(turn.now);
         let opened_on = turn.carrier.has_time().then(|| turn.date());
-        let has_caught_up = purse.till.has_caught_up();
+        let (has_caught_up, since_start) =
+            (purse.till.has_caught_up(), turn.now.since(purse.till.started_at));
+        let may_lease = has_caught_up || since_start >= UNCHECKED_LEASE_WAIT;
         let number = (terms.number_of_request())
             .or_else(|| {
                 let hour = Leased::hour_of(opened_on?);
-                // It can be foreseen, and an earlier life may have been paid with it.
-                purse
-                    .payer
-                    .take_sale_number(&mut turn.context(), hour, terms.amount)
-                    .filter(|_| has_caught_up)
+                purse.payer.take_sale_number(&mut turn.context(), hour, terms.amount).filter(|_| may_lease)
             })
             .unwrap_or_else(|| SaleNumber::drawn(turn.dice.random()));
         let SaleTerms { id, seller, amount, customer, note } = terms;
         let (customer, novelty) = customer.unzip();
         let origin = match novelty {
-            Some(Novelty::New) if !has_caught_up => Origin::Unchecked,
-            Some(Novelty::New) | None => Origin::New,
-            Some(_) => Origin::MayBeRepeat,
+            Some(Novelty::MayBeRepeat | Novelty::MayHaveChanged) => Origin::MayBeRepeat,
+            _ if has_caught_up || customer.is_none() && number.is_drawn() => Origin::New,
+            _ => Origin::Unchecked { since_start },
         };
         let opening = SaleOpening { tick: purse.till.tick(turn), origin };
         if is_first || purse.payer.wants_lease() {

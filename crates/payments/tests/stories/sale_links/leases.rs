@@ -9,6 +9,7 @@ use harrow_ledger::papers::{Certificate, Leased, Order, SaleNumber, Stamp};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::pairing::{SALES, Sale, Till};
 use harrow_payments::wallet::{Novelty, Outcome, PaidFor, SaleTerms};
+use itertools::iproduct;
 
 use super::{anns_order, buy, tell};
 use crate::closing_the_books::{WEEK_S, trade};
@@ -206,7 +207,10 @@ fn a_payment_that_was_made_ahead_of_its_sale_does_not_pay_it() {
         exchange.restart_from(handset(VENDOR), disk);
         for _ in 0..10 {
             let other = exchange.ring_up(SaleTerms::new(RequestId(0), VENDOR, amount(1)));
-            assert!(other.number.is_drawn(), "an unchecked till gave out a number that can be foreseen");
+            assert!(
+                other.number.is_drawn(),
+                "a till that has just started gave out a number that can be foreseen"
+            );
             exchange.wait_s(10);
         }
         exchange.heal();
@@ -218,27 +222,50 @@ fn a_payment_that_was_made_ahead_of_its_sale_does_not_pay_it() {
     }
 }
 
-fn pay_by_a_date_that_is_behind(exchange: &mut Exchange, sale: &Sale) {
+#[test]
+fn nor_does_it_at_a_till_that_stays_unchecked() {
+    let mut exchange = Exchange::new();
+    let seen = sell_under_lease(&mut exchange).number.leased().unwrap();
+    let image = exchange.copy_disk(VENDOR);
+    let foreseen = Leased { lane: 1, hour: seen.hour + 2, ..seen }.number().unwrap();
+    let (_, certificate) = pay_by_hand(&mut exchange, foreseen);
+    show(&mut exchange, &certificate);
+    exchange.lose(|_, _, it| answers_check(it) || matches!(it, Message::Listed { .. }));
+    exchange.restart_from(handset(VENDOR), image);
+    (0..3).for_each(|_| _ = sell(&mut exchange));
+    exchange.wait_s(2 * 3600);
+    let sale = sell(&mut exchange);
+    assert_eq!(sale.number, foreseen);
+    show(&mut exchange, &certificate);
+    assert_eq!(verdicts(&mut exchange, [&sale]), [None]);
+}
+
+fn pay_by_a_date_that_is_behind(exchange: &mut Exchange, sale: &Sale, behind_s: u64) {
     exchange.switch_off(handset(ANN));
     let order = Order { paid_for: PaidFor::Sale(sale.number), ..anns_order(0) };
-    let certificate = exchange.certify_as_ann(order, Stamp::at(exchange.now - Duration::from_secs(900)));
+    let certificate = exchange.certify_as_ann(order, Stamp::at(exchange.now - Duration::from_secs(behind_s)));
     show(exchange, &certificate);
     assert_eq!(verdicts(exchange, [sale]), [Some(true)], "the till cannot tell");
 }
 
 #[test]
 fn a_sale_is_paid_though_its_payers_date_is_behind_and_the_till_is_unchecked() {
-    for is_opened_before_start in [false, true] {
+    // With none, the sale is opened before the start.
+    for (sales_since_start, restarts) in iproduct!([0, 10, 50, 400], [false, true]) {
         let mut exchange = Exchange::new();
         exchange.wait_s(86_400);
         let mut sale = sell_under_lease(&mut exchange);
         exchange.lose(|_, _, it| answers_check(it));
         exchange.switch_on(handset(VENDOR));
-        for _ in (0..10).filter(|_| !is_opened_before_start) {
+        for _ in 0..sales_since_start {
             exchange.wait_s(10);
             sale = sell(&mut exchange);
         }
-        pay_by_a_date_that_is_behind(&mut exchange, &sale);
+        assert_eq!(sale.number.is_drawn(), matches!(sales_since_start, 10 | 50));
+        if restarts {
+            exchange.switch_on(handset(VENDOR));
+        }
+        pay_by_a_date_that_is_behind(&mut exchange, &sale, 900);
     }
 }
 
@@ -251,7 +278,18 @@ fn and_so_is_a_request_by_radio() {
     exchange.switch_on(handset(VENDOR));
     let terms = SaleTerms::new(RequestId(1), VENDOR, amount(450));
     let sale = exchange.ring_up(SaleTerms { customer: Some((ANN, Novelty::New)), ..terms });
-    pay_by_a_date_that_is_behind(&mut exchange, &sale);
+    pay_by_a_date_that_is_behind(&mut exchange, &sale, 900);
+}
+
+#[test]
+#[should_panic(expected = "the till cannot tell")]
+fn and_a_sale_whose_payer_is_hours_behind() {
+    let mut exchange = Exchange::new();
+    exchange.wait_s(86_400);
+    exchange.lose(|_, _, it| answers_check(it));
+    exchange.switch_on(handset(VENDOR));
+    let sale = sell_under_lease(&mut exchange);
+    pay_by_a_date_that_is_behind(&mut exchange, &sale, 2 * 3600);
 }
 
 #[test]
