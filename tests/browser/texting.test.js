@@ -21,7 +21,7 @@ test("a text is delivered only once it is stored, and the reply comes by keyboar
   const hugo = await valley.open("Hugo", "texts");
   await expect(hugo.getByText("1 new")).toBeVisible();
   await expect(heading(hugo, "Texts")).toBeFocused();
-  for (const key of ["Tab", "Tab", "Enter"]) await hugo.keyboard.press(key);
+  for (const key of ["Tab", "Tab", "Tab", "Enter"]) await hugo.keyboard.press(key);
   await expect(hugo.getByLabel("Message")).toBeFocused();
   await hugo.keyboard.type("Yes please, the goat's one\n");
   await expect(ada.getByRole("log")).toContainText("Yes please");

@@ -81,7 +81,7 @@ pub enum Class {
     Ack,
     /// Asks after what is missing, or answers that briefly. Its sender asks again if it is lost.
     Query,
-    /// What a witness needs to catch up.
+    /// What goes first: what a witness needs to catch up or, between handsets, an urgent call.
     Sync,
 }
 

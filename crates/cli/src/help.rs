@@ -7,10 +7,12 @@ use clap::builder::StyledStr;
 use clap::error::{ContextKind, ContextValue, ErrorKind};
 
 /// A command that is not named here comes last, under "Other". One that this build lacks is left out.
-const GROUPS: [(&str, &str); 9] = [
+const GROUPS: [(&str, &str); 11] = [
     ("Paying", "pay confirm release payments takings balance account statement witnesses"),
     ("Wages, rent and bills", "pay-sheet standing-order bill bills"),
     ("Texts", "text confirm-text inbox sent archive delete-texts directory refresh notices"),
+    ("Offers and groups", "offer want offers village withdraw group groups"),
+    ("Urgent calls", "wardens call calls close-call"),
     ("Keeping a stall", "sell code cancel-sale till end-day refund receipt verify"),
     ("Your handset", "open pair phones unpair pin backup recover shelf pay-again"),
     ("Running a node", "keys relay handset status link-test"),

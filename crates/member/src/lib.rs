@@ -6,6 +6,7 @@
 extern crate alloc;
 
 pub mod account;
+pub mod groups;
 pub mod joining;
 pub mod money;
 pub mod names;

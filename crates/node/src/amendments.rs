@@ -63,6 +63,10 @@ impl Watchful {
         self.has_failed.store(true, Ordering::Relaxed);
     }
 
+    pub fn unwatched(&self) -> &dyn Verifier {
+        &*self.verifier
+    }
+
     pub fn take_failure(&mut self) -> bool {
         core::mem::take(self.has_failed.get_mut())
     }

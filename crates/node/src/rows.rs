@@ -39,6 +39,8 @@ enum Unit {
     Texts,
     /// The steward's notices and the log of amendments.
     Signed,
+    /// The bulletin, urgent calls and wardens. Each row stands alone, and none is taken from a backup.
+    Neighbours,
     /// What only this very disk's next run may use.
     Run,
 }
@@ -49,6 +51,7 @@ impl Unit {
             0x30..=0x3f => Self::Texts,
             AMENDMENTS | 0x71 => Self::Signed,
             _ if continuity::TABLES.contains(&table) => Self::Run,
+            _ if table == harrow_bulletin::TABLE || harrow_calls::TABLES.contains(&table) => Self::Neighbours,
             0x72 | 0x7c => Self::Issued,
             0x85 | 0x86 | 0x8d => Self::Audits,
             _ if Shelf::TABLES.contains(&table) => Self::Shelves,
@@ -141,7 +144,7 @@ pub fn keep_vouched(
         Some(Unit::Texts) => {
             sieves.iter_mut().try_fold(false, |is_kept, it| Ok(it.picks(key, value)? | is_kept))
         }
-        Some(Unit::Run) | None => Ok(false),
+        Some(Unit::Run | Unit::Neighbours) | None => Ok(false),
     })?;
     harrow_steward::keep_genuine_notices(charter, backup, verifier)?;
     Ok(&writers | &others)

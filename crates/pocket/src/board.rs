@@ -75,12 +75,14 @@ pub enum Tune {
     /// A payment has been completed, or one has come in.
     Paid,
     NotPaid,
+    Urgent,
 }
 
 impl Tune {
     /// Each note's pitch in hertz, and its length in milliseconds.
     pub fn notes(self) -> &'static [(u16, u16)] {
         match self {
+            Self::Urgent => &[(3136, 200), (2349, 200), (3136, 200), (2349, 200), (3136, 200)],
             Self::Text => &[(2637, 90), (2093, 90)],
             Self::Paid => &[(2093, 80), (2637, 80), (3136, 160)],
             Self::NotPaid => &[(784, 500)],

@@ -1,5 +1,6 @@
 //! The screens and keys. Each [`Page`] is made into a form afresh from the device, so none can show what is not saved.
 
+mod calls;
 mod door;
 mod form;
 mod home;
@@ -54,7 +55,8 @@ pub struct Ui {
     shown: Option<(Form, View)>,
     is_stale: bool,
     saves_seen: u64,
-    /// These three are uptimes.
+    /// These four are uptimes.
+    rang_at: Option<Duration>,
     touched_at: Duration,
     lit_at: Option<Duration>,
     looked_at: Duration,
@@ -70,6 +72,7 @@ impl Ui {
             shown: None,
             is_stale: true,
             saves_seen: 0,
+            rang_at: None,
             touched_at: device.uptime,
             lit_at: Some(device.uptime),
             looked_at: device.uptime,
@@ -172,7 +175,8 @@ impl Ui {
     /// An uptime.
     pub fn poll_timeout(&self) -> Option<Duration> {
         let is_live = self.shown.as_ref().is_some_and(|(form, _)| form.is_live);
-        is_live.then_some(self.looked_at + LOOK_GAP).into_iter().chain(self.dark_at()).min()
+        let ring_at = self.rang_at.map(|at| at + calls::RING_GAP);
+        is_live.then_some(self.looked_at + LOOK_GAP).into_iter().chain(self.dark_at()).chain(ring_at).min()
     }
 
     pub fn refresh(&mut self, device: &mut Device) {
@@ -189,6 +193,12 @@ impl Ui {
             if matches!(self.page, Page::Paying(_)) {
                 self.lit_at = Some(device.uptime);
             }
+        }
+        if !calls::is_ringing(device) {
+            self.rang_at = None;
+        } else if self.rang_at.is_none_or(|at| at + calls::RING_GAP <= device.uptime) {
+            device.board.buzz(Tune::Urgent);
+            self.rang_at = Some(device.uptime);
         }
         if self.dark_at().is_none_or(|at| at <= device.uptime) {
             self.lit_at = None;
@@ -234,7 +244,7 @@ impl Ui {
         let (own, typed) = (self.member, &self.place.typed);
         let form = match (&self.page, own) {
             (Page::Door(page), _) => page.form(device, typed),
-            (Page::First, Some(own)) => home::home(device, own),
+            (Page::First, Some(own)) => calls::form(device, own).or_else(|| home::home(device, own)),
             (Page::Home(page), Some(own)) => page.form(device, own, typed),
             (Page::Paying(page), Some(own)) => page.form(device, own),
             (Page::Texts(page), Some(own)) => page.form(device, own),
@@ -246,6 +256,7 @@ impl Ui {
 
 fn status(device: &mut Device) -> String {
     let radio = match device.handset() {
+        _ if calls::is_ringing(device) => "URGENT CALL",
         _ if !device.is_on_air() => "Off the air",
         _ if !device.is_radio_answering => "Radio fault",
         Some(handset) if !handset.hears_relay(device.now) => "No relay",

@@ -16,6 +16,8 @@ mod health;
 mod idle;
 #[path = "steward/lost_desks.rs"]
 mod lost_desks;
+#[path = "steward/neighbours.rs"]
+mod neighbours;
 #[path = "steward/office.rs"]
 mod office;
 #[path = "steward/posers.rs"]

@@ -3,6 +3,7 @@
 pub mod handset;
 mod keeping;
 mod monthly;
+mod neighbours;
 mod pairing;
 mod paying;
 mod selling;
@@ -25,6 +26,8 @@ pub enum Command {
     #[command(flatten)]
     Texting(texting::Command),
     #[command(flatten)]
+    Neighbours(neighbours::Command),
+    #[command(flatten)]
     Selling(selling::Command),
     #[command(flatten)]
     Keeping(keeping::Command),
@@ -41,6 +44,7 @@ pub fn run(command: Command) -> Result<()> {
             Command::Statement(args) => statement::run(args).await,
             Command::Monthly(command) => monthly::run(command).await,
             Command::Texting(command) => texting::run(command).await,
+            Command::Neighbours(command) => neighbours::run(command).await,
             Command::Selling(command) => selling::run(command).await,
             Command::Keeping(command) => keeping::run(command).await,
             Command::Shelves(command) => shelves::run(command).await,

@@ -109,11 +109,15 @@ pub struct Incoming {
     /// An earlier release stored it, though it may have been written before a text that is listed ahead of it.
     #[serde(default)]
     pub unordered: bool,
+    /// The id of the group that it was written to, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<u64>,
 }
 
 impl Incoming {
     pub fn new(charter: &Charter, entry: InboxEntry) -> Self {
         Self {
+            group: harrow_member::groups::Group::read(&entry.text).map(|(group, _)| group.id()),
             number: entry.number,
             text: Text::new(charter, entry.text),
             stored_s: entry.stored_at.as_secs_f64(),

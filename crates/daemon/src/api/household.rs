@@ -127,6 +127,14 @@ impl Caller {
         };
         self.unlocked.contains(&member).then_some(member).ok_or_else(locked)
     }
+
+    /// The same, for what a guest cannot do.
+    pub fn own_at_home(&self, field: &str, name: Option<&str>) -> Result<MemberId, Problem> {
+        match self.is_guest {
+            true => Err(Problem::invalid("a guest can only pay: do that on the member's own handset")),
+            false => self.own(field, name),
+        }
+    }
 }
 
 impl Deref for Caller {

@@ -34,7 +34,7 @@ const CANNOT_TELL: &str = "the last try was interrupted, so it may or may not ha
 const KEY_TAKEN: &str = "that Idempotency-Key was used for something else: use a new one";
 
 /// The routes that are run again for a repeat. Every other is recorded.
-const RUN_AGAIN: [&str; 19] = [
+const RUN_AGAIN: [&str; 21] = [
     // These bear or name an `id`, which is saved with what they do. A repeat tells how that stands now.
     "/v1/payments",
     "/v1/payments/{id}/confirm",
@@ -45,6 +45,8 @@ const RUN_AGAIN: [&str; 19] = [
     "/v1/sales",
     "/v1/sales/{id}/cancel",
     "/v1/texts",
+    "/v1/groups",
+    "/v1/calls",
     "/v1/pair",
     // Each page sends this as it opens, which would crowd out the other records. It only replaces a value.
     "/v1/zone",

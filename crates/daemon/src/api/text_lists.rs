@@ -9,7 +9,8 @@ use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use harrow_charter::stewardship::Change;
-use harrow_node::{Handset, Heading, Post, TextFolder};
+use harrow_member::groups::Group;
+use harrow_node::{Handset, Heading, Post, Text, TextFolder};
 use schemars::JsonSchema;
 use serde::Deserialize;
 
@@ -35,6 +36,8 @@ struct Listing {
     with: Option<String>,
     /// Only the latest text of each conversation.
     latest: bool,
+    /// Leaves out the texts of groups.
+    private: bool,
     /// Only so many, from the end.
     last: Option<usize>,
     cursor: String,
@@ -54,16 +57,19 @@ impl Listing {
         renames: usize,
         list: impl Fn(&Post) -> Vec<Heading>,
         read: impl Fn(&Post, &Heading) -> T,
+        text: impl Fn(&T) -> &Text,
         settled: impl Fn(&T) -> Option<K>,
     ) -> Changes<T> {
         let mut headings = post.map(list).unwrap_or_default();
-        if self.latest {
-            let mut seen = BTreeSet::new();
-            headings.reverse();
-            headings.retain(|heading| seen.insert((heading.own, heading.peer)));
-            headings.reverse();
-        }
         let read = |heading: &Heading| read(post.expect("only a post has headings"), heading);
+        let is_wanted = |heading: &Heading| !self.private || Group::read(text(&read(heading))).is_none();
+        let mut seen = BTreeSet::new();
+        headings.reverse();
+        headings.retain(|it| match self.latest {
+            true => !seen.contains(&(it.own, it.peer)) && is_wanted(it) && seen.insert((it.own, it.peer)),
+            false => is_wanted(it),
+        });
+        headings.reverse();
         Changes::since(&self.cursor, self.last.unwrap_or(usize::MAX), &headings, read, |it| {
             Some((renames, settled(it)?))
         })
@@ -84,9 +90,14 @@ async fn inbox(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) 
     let (picks, renames) = (listing.picks(&caller), renames(&caller));
     let ask = move |turn: Turn<Handset>| {
         let list = |post: &Post| post.received(&picks);
-        listing.follow(turn.node.post(), renames, list, Post::inbox_entry, |it| {
-            Some((it.number, it.stored_at, it.unordered))
-        })
+        listing.follow(
+            turn.node.post(),
+            renames,
+            list,
+            Post::inbox_entry,
+            |it| &it.text,
+            |it| Some((it.number, it.stored_at, it.unordered)),
+        )
     };
     let (changes, charter) = (caller.handle.ask(ask).await?, caller.charter());
     Ok(Json(changes.map(|entry| Incoming::new(&charter, entry))))
@@ -101,6 +112,7 @@ async fn outbox(caller: Caller, listing: Result<Query<Listing>, QueryRejection>)
             renames,
             |post| post.sent(&picks),
             |post, heading| as_shown(post.outbox_entry(heading), turn.is_radio_answering),
+            |it| &it.text,
             |it| {
                 let state = [it.delivered, it.overtaken, it.recipient_left];
                 state.contains(&true).then_some((it.request.0, it.written_after, it.on_its_way, state))

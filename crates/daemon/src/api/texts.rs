@@ -63,18 +63,24 @@ async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>
     let (id, sender) = (RequestId(form.id), caller.own("sender", form.sender.as_deref())?);
     await_name(&caller, "recipient", &form.recipient).await?;
     let text = Text { sender, recipient: caller.anyone("recipient", &form.recipient)?, body: form.body };
-    let ask = move |turn: Turn<Handset>| {
-        if form.start.is_some_and(|start| start != turn.start) && turn.node.written(id, &text).is_none() {
-            return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
-        }
-        let is_radio_answering = turn.is_radio_answering;
-        let novelty = if form.start.is_some() { Novelty::New } else { Novelty::MayBeRepeat };
-        let now = turn.now;
-        key_in_text(turn, id, text, |node, text| node.write(now, id, text, novelty))
-            .map(|entry| as_shown(entry, is_radio_answering))
-    };
-    let entry = caller.handle.ask(ask).await??;
+    let entry = caller.handle.ask(move |turn| write_for_client(turn, id, text, form.start)).await??;
     Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
+}
+
+/// `start` is the one that the client had at its first try.
+pub(super) fn write_for_client(
+    turn: Turn<Handset>,
+    id: RequestId,
+    text: Text,
+    start: Option<u64>,
+) -> Result<OutboxEntry, Problem> {
+    if start.is_some_and(|start| start != turn.start) && turn.node.written(id, &text).is_none() {
+        return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
+    }
+    let (now, is_radio_answering) = (turn.now, turn.is_radio_answering);
+    let novelty = if start.is_some() { Novelty::New } else { Novelty::MayBeRepeat };
+    let entry = key_in_text(turn, id, text, |node, text| node.write(now, id, text, novelty))?;
+    Ok(as_shown(entry, is_radio_answering))
 }
 
 /// A text that is not held is answered as it stands, so this is safe to repeat.

@@ -30,7 +30,7 @@ type Table = &'static [(Needs, &'static str, &'static str)];
 
 /// Paths that do not begin with a slash are under `/v1/`.
 const HANDSET: Table = &[
-    (NoPin, "GET", "household status openapi.json"),
+    (NoPin, "GET", "household status openapi.json calls/waiting"),
     (NoPin, "POST", "unlock pin household/application household/words household/charter"),
     (Till, "GET", "till code directory sales/{id}"),
     (Till, "POST", "sales sales/{id}/cancel directory/refresh"),
@@ -38,6 +38,9 @@ const HANDSET: Table = &[
     (OwnPin, "GET", "inbox inbox/changes texts texts/changes muted recent member feed notices witnesses"),
     (OwnPin, "GET", "bills requests standing-orders"),
     (OwnPin, "POST", "bills pay-sheet standing-orders standing-orders/{id}/keep standing-orders/{id}/stop"),
+    (OwnPin, "GET", "offers village groups calls"),
+    (OwnPin, "POST", "offers village lines/{id}/withdraw groups calls calls/wardens calls/close"),
+    (StewardsPin, "POST", "steward/lines/{id}/remove"),
     (OwnPin, "GET", "backup shelves charter phones upgrade"),
     (OwnPin, "POST", "payments payments/{id}/release payments/{id}/confirm refunds till/end-day zone"),
     (OwnPin, "POST", "texts texts/{id}/confirm texts/move muted account/check witnesses/call"),

@@ -23,7 +23,7 @@ use crate::support::{folder, get, start, unpack};
 const KEY: &str = "0123456789abcdef";
 
 /// Their own `id` does them once: see "Doing a thing once" in docs/api.md.
-const BY_ID: &str = "payments payments/{id}/confirm payments/{id}/release pay-sheet bills refunds sales sales/{id}/cancel texts pair";
+const BY_ID: &str = "payments payments/{id}/confirm payments/{id}/release pay-sheet bills refunds sales sales/{id}/cancel texts groups calls pair";
 /// They write nothing that a second doing would add to.
 const HARMLESS: &str = "zone unlock lock recovery/words joining/pin household/application recovery/application recovery/move words";
 

@@ -12,7 +12,7 @@ import { me } from "./me.js";
 /** @typedef {{ id: number, recipient: string, body: string, start?: number }} Text */
 
 const TEXT_BYTES_MAX = 1000;
-const SEND = "M4 12l16-8-6 16-3-7z";
+export const SEND = "M4 12l16-8-6 16-3-7z";
 
 /** The status with which a handset says that it may have forgotten the first try. */
 const CANNOT_TELL = 409;

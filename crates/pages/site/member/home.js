@@ -54,10 +54,13 @@ export function home() {
   const buttons = h("div.pair", {},
     h("a.button", { href: link("pay") }, t`Pay`),
     h("a.button.plain", { href: link("write") }, t`Write a text`));
+  const neighbourly = h("div.pair", {},
+    h("a.button.plain", { href: link("offers") }, t`Offers and wants`),
+    h("a.button.danger", { href: link("urgent") }, t`Urgent calls`));
   const heading = h("div.spread", {}, h("h2", {}, t`Latest`), h("a", { href: link("statement") }, t`Statement`));
   return {
     title: theirs(me.name),
-    body: h("div.columns", {}, h("div.stack", {}, restored, warnings.element, top, buttons), h("div.stack", {}, notices, toAll, heading, lines)),
+    body: h("div.columns", {}, h("div.stack", {}, restored, warnings.element, top, buttons, neighbourly), h("div.stack", {}, notices, toAll, heading, lines)),
     async refresh() {
       show(top, { ...me.account, now_s: null }, standing);
       await warnings.refresh();

@@ -9,6 +9,7 @@ import { rest, run, wake } from "../shared/shell.js";
 import { bill, bills } from "./bills.js";
 import { blank } from "./blank.js";
 import { door, lock, lockWhenIdle, wasLeft } from "./door.js";
+import { gather, group, groups, village } from "./groups.js";
 import { home } from "./home.js";
 import { householdViews } from "./household.js";
 import { ZONE, me, nameToday } from "./me.js";
@@ -16,6 +17,7 @@ import { meanings } from "./meanings.js";
 import { admit, more, pin } from "./more.js";
 import { fetchNews, fetchTakings, showNews } from "./news.js";
 import { notices } from "./notices.js";
+import { offers, posting } from "./offers.js";
 import { confirm, pay } from "./pay.js";
 import { payment } from "./payment.js";
 import { elsewhere, invite, phones, scannedCode, unpair, unpaired } from "./phones.js";
@@ -28,6 +30,7 @@ import { statement } from "./statement.js";
 import { chat, texts, tidy, write } from "./texts.js";
 import { till } from "./till.js";
 import { upgrade } from "./upgrade.js";
+import { keepAlarm, urgent, wardens } from "./urgent.js";
 import { wages } from "./wages.js";
 
 /** Some things change without a notice, such as why a payment is pending. */
@@ -102,6 +105,7 @@ async function start() {
   }
   if (reached) Object.assign(sessionStorage, await post("/v1/unlock"));
   const own = household.members.find(({ member }) => member === sessionStorage.member);
+  keepAlarm();
   if (!own) return run({ views: { door: () => door(household), lost } });
 
   Object.assign(me, { name: own.member, hasPin: own.has_pin, isSharing: household.members.length > 1, clock: household.clock });
@@ -112,7 +116,8 @@ async function start() {
   await unsealDrafts();
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, t`Lock`);
   const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund, bills, bill, standing, order, wages };
-  return run({ views: { ...views, ...householdViews, more, meanings, pin, admit, phones, invite, unpair, upgrade, lost, recovering, shelves }, tabs: TABS, corner, refresh, pause, onRefusal });
+  const neighbourly = { offers, posting, groups, village, group, gather, urgent, wardens };
+  return run({ views: { ...views, ...neighbourly, ...householdViews, more, meanings, pin, admit, phones, invite, unpair, upgrade, lost, recovering, shelves }, tabs: TABS, corner, refresh, pause, onRefusal });
 }
 
 start().catch((error) => {

@@ -5,7 +5,7 @@ import { me } from "./me.js";
 import { fetchInbox, nextNumber, showUnread } from "./texts.js";
 
 /** Pitches in hertz. The two differ, so that a stallholder need not look up. */
-const CHIMES = { text: [660, 660], payment: [523, 659, 784] };
+const CHIMES = { text: [660, 660], payment: [523, 659, 784], urgent: [988, 740, 988, 740, 988, 740] };
 const NOTE_S = 0.14;
 const VOLUME = 0.2;
 const BUZZ_MS = 200;

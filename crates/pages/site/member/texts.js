@@ -1,7 +1,7 @@
 // Conversations.
 
 import { follower, get, post } from "../shared/api.js";
-import { action, h, showEach, theirs } from "../shared/dom.js";
+import { action, h, show, showEach, theirs } from "../shared/dom.js";
 import { plural, rich, t } from "../shared/phrases.js";
 import { go, link, wake } from "../shared/shell.js";
 import { composer } from "./composer.js";
@@ -22,9 +22,14 @@ export const nextNumber = () => (me.inbox.findLast(isHeeded)?.number ?? -1) + 1;
 
 let unreadNumbers = new Set();
 
+/** No member's name begins with a space. */
+export const groupKey = (id) => ` group ${id}`;
+const inConversation = (text) => (text.group ? { ...text, sender: groupKey(text.group) } : text);
+export const unreadIn = (key) => me.inbox.filter((text) => unreadNumbers.has(text.number) && inConversation(text).sender === key).length;
+
 /** `opened` names a conversation that is being read. */
 export function showUnread(opened) {
-  unreadNumbers = unreadTexts(me.name, me.inbox.filter(isHeeded), document.hidden ? undefined : opened);
+  unreadNumbers = unreadTexts(me.name, me.inbox.filter(isHeeded).map(inConversation), document.hidden ? undefined : opened);
   document.querySelector("nav [data-view=texts]").dataset.count = unreadNumbers.size || "";
 }
 
@@ -41,7 +46,7 @@ function progress({ delivered, overtaken, held, recipient_left, on_its_way }) {
  * The order comes from the handset's count, since its clock may have been set.
  */
 function textFollower(query) {
-  const lists = ["/v1/inbox", "/v1/texts"].map((path) => follower(path, query));
+  const lists = ["/v1/inbox", "/v1/texts"].map((path) => follower(path, { ...query, private: true }));
   return async () => {
     const [inbox, outbox] = await Promise.all(lists.map((list) => list()));
     const got = inbox.items.map((text) => ({
@@ -60,6 +65,7 @@ function textFollower(query) {
 
 export function texts({ archived }) {
   const rows = h("ul.rows", { "data-empty": archived ? t`Nothing is archived.` : t`No texts yet.` });
+  const inGroups = h("span");
   const latest = textFollower({ archived, latest: true, last: TEXTS_SHOWN + me.muted.length });
   const row = ({ name, body, at_s, progress, unread }) =>
     personRow(link("chat", { name, archived }), name, [progress && t`You: `, theirs(body)],
@@ -68,7 +74,7 @@ export function texts({ archived }) {
     title: archived ? t`Archived texts` : t`Texts`,
     back: archived && link("texts"),
     body: archived ? rows : [
-      h("a.button", { href: link("write") }, t`Write a text`), rows,
+      h("div.pair", {}, h("a.button", { href: link("write") }, t`Write a text`), h("a.button.plain", { href: link("groups") }, t`Groups`, inGroups)), rows,
       h("a.button.plain", { href: link("texts", { archived: true }) }, t`Archived texts`),
       me.muted.length > 0 && h("details", {}, h("summary", {}, t`Muted`), h("ul.rows", {}, me.muted.map((name) => personRow(link("chat", { name }), name))))],
     async refresh() {
@@ -79,11 +85,13 @@ export function texts({ archived }) {
       }
       if (!archived) me.muted.forEach((name) => last.delete(name));
       const shown = [...last.values()].reverse();
-      for (const { number, sender: name, body, stored_s: at_s } of archived ? [] : [...me.inbox].reverse()) {
-        if (!unreadNumbers.has(number) || me.muted.includes(name)) continue;
+      for (const { number, sender: name, body, stored_s: at_s, group } of archived ? [] : [...me.inbox].reverse()) {
+        if (!unreadNumbers.has(number) || group || me.muted.includes(name)) continue;
         if (!last.has(name)) shown.push(last.set(name, { name, body, at_s, unread: 0 }).get(name));
         last.get(name).unread++;
       }
+      const unreadInGroups = me.inbox.filter(({ number, group }) => group && unreadNumbers.has(number)).length;
+      show(inGroups, unreadInGroups, (count) => count > 0 && h("span.count", {}, t`${count} new`));
       showEach(rows, shown.filter(({ unread }, place) => unread > 0 || place < TEXTS_SHOWN), row);
     },
   };

@@ -2,10 +2,12 @@
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::format;
+use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::RequestId;
 use harrow_charter::{Amount, MemberId};
+use harrow_member::groups::Group;
 use harrow_member::money;
 use harrow_member::requests::{Asked, Dealings, Standing};
 use harrow_node::{BODY_BYTES_MAX, Heading, OutboxEntry, PaidFor, Post, Purchase, Request, Text, TextFolder};
@@ -83,6 +85,12 @@ fn progress(entry: &OutboxEntry) -> &'static str {
     }
 }
 
+/// A text to a group is led by its name.
+fn words(text: &Text) -> String {
+    Group::read(text)
+        .map_or_else(|| text.body.clone(), |(group, words)| format!("[{}] {words}", group.name()))
+}
+
 fn conversation(device: &mut Device, own: MemberId, peer: MemberId, skipped: usize) -> Option<Form> {
     let is_ours = |it: &Heading| (it.own, it.peer) == (own, peer);
     let received = post(device)?.received(is_ours);
@@ -94,20 +102,17 @@ fn conversation(device: &mut Device, own: MemberId, peer: MemberId, skipped: usi
     let newest_first = core::iter::from_fn(|| {
         let number = received.peek().map(|it| it.id);
         Some(match sent.next_if(|it| number < Some(it.written_after)) {
-            Some(it) => (
-                it.text.body.clone(),
-                format!("You, {}", progress(&it)),
-                it.written_at,
-                Page::Sent(it.request),
-            ),
+            Some(it) => {
+                (words(&it.text), format!("You, {}", progress(&it)), it.written_at, Page::Sent(it.request))
+            }
             None => {
                 let it = post.inbox_entry(received.next()?);
-                (it.text.body, "Received".into(), it.stored_at, Page::Received(it.number))
+                (words(&it.text), "Received".into(), it.stored_at, Page::Received(it.number))
             }
         })
     });
     let form = Form::new(&device.name(peer)).live().open("Write", Texts(Page::Write(peer)));
-    let add = |form: Form, (body, remark, at, page): (alloc::string::String, _, _, _)| {
+    let add = |form: Form, (body, remark, at, page): (String, _, _, _)| {
         form.open(format!("{}\n  {remark}, {}", clip(&body), age(device.now, at)), Texts(page))
     };
     Some(list(form, (newest_first, skipped), add, |it| Texts(Page::With(peer, it))))
@@ -124,13 +129,21 @@ fn received(device: &Device, own: MemberId, number: u64) -> Option<Form> {
     let post = post(device)?;
     let entry = post.inbox_entry(post.received(|it| it.own == own && it.id == number).first()?);
     let (peer, written_at) = (entry.text.sender, entry.stored_at - entry.late_by.unwrap_or_default());
-    let mut form = Form::new(&format!("From {}", device.name(peer))).live().line(&entry.text.body);
+    let mut form = Form::new(&format!("From {}", device.name(peer))).live().line(words(&entry.text));
+    let group = Group::read(&entry.text).map(|(group, _)| group);
+    if let Some(group) = &group {
+        let others =
+            group.members().filter(|it| ![own, peer].contains(it) && device.charter().is_member(*it));
+        form = form.soft(format!("Also to {}", Vec::from_iter(others.map(|it| device.name(it))).join(", ")));
+    }
     form = form.soft(format!("Written: {}", age(device.now, written_at)));
     if Asked::read(&entry.text.body).is_some() {
         let dealings = Dealings::of(device.handset()?, device.now, own, peer);
         form = request(form, dealings.requests().find(|it| it.entry.number == number)?);
     }
-    let form = form.choice("Reply", move |_, _| Ok(Step::Replace(Texts(Page::Write(peer)))));
+    let reply =
+        if group.is_some() { format!("Reply to {} alone", device.name(peer)) } else { "Reply".into() };
+    let form = form.choice(reply, move |_, _| Ok(Step::Replace(Texts(Page::Write(peer)))));
     Some(form.choice("Delete", move |device, _| delete(device, [number].into(), [].into())))
 }
 
@@ -157,7 +170,7 @@ fn sent(device: &Device, own: MemberId, request: RequestId) -> Option<Form> {
     let entry = post.outbox_entry(post.sent(|it| it.own == own && it.id == request.0).first()?);
     let form = Form::new(&format!("To {}", device.name(entry.text.recipient)))
         .live()
-        .line(&entry.text.body)
+        .line(words(&entry.text))
         .soft(format!("Written: {}, {}", age(device.now, entry.written_at), progress(&entry)))
         .choice("Done", |_, _| Ok(Step::Back))
         .when(entry.held, |form| {

@@ -2,6 +2,7 @@
 
 use harrow_base::Duration;
 use harrow_charter::Amount;
+use harrow_member::groups::Group;
 use harrow_member::requests::Asked;
 use harrow_node::{SaleNumber, SaleTerms};
 use harrow_pocket::hand::{Hand, Stuck};
@@ -146,5 +147,28 @@ fn keys_pressed_at_random_break_nothing() -> Result<(), Stuck> {
             }
         }
     }
+    Ok(())
+}
+
+#[test]
+fn an_urgent_call_rings_until_it_is_answered_and_a_groups_text_names_its_members() -> Result<(), Stuck> {
+    let mut valley = Valley::with_ada(SECTORS)?;
+    let (now, [ada, bruno, jeanne]) = (valley.now(), ["Ada", "Bruno", "Жанна"].map(|it| valley.member(it)));
+    valley.stall.set_wardens(now, bruno, [ada].into()).unwrap();
+    valley.stall.call_wardens(now, bruno, 7, "Fallen in the top field".into()).unwrap();
+    valley.run_until(|it| it.bench.borrow().tunes == [Tune::Urgent; 3]);
+    assert_shows(&valley.press(Key::Wake)?, "[URGENT: Bruno] Fallen in the top field");
+    assert_shows(&valley.choose("Tell them I have seen it")?, "left to spend");
+    valley.run_until(|it| !it.stall.calls().of(bruno)[0].is_open());
+    valley.run_for(Duration::from_secs(60));
+    assert_eq!(valley.bench.borrow().tunes.len(), 3);
+
+    let choir = Group::new("Choir", [ada, bruno, jeanne].into()).unwrap();
+    valley.stall_writes("Ada", &choir.text(bruno, ada, "At six").body);
+    valley.run_until(|it| it.bench.borrow().tunes.last() == Some(&Tune::Text));
+    valley.go_home()?;
+    valley.choose("Texts")?;
+    valley.choose("Bruno")?;
+    assert_shows(&valley.choose("[Choir] At six")?, "[Choir] At six Also to Жанна");
     Ok(())
 }

@@ -47,7 +47,7 @@ impl<W: Watcher> Simulation<'_, W> {
     }
 
     /// A member presses a button, if the handset is on.
-    pub(super) fn press(&mut self, id: NodeId, act: impl FnOnce(&mut Handset, harrow_base::Time)) {
+    pub fn press(&mut self, id: NodeId, act: impl FnOnce(&mut Handset, harrow_base::Time)) {
         let station = &mut self.stations[id.index()];
         let clock = station.clock(self.now);
         if let Some(Machine::Handset(handset)) = station.running() {

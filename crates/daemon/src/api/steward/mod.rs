@@ -157,7 +157,10 @@ impl FromRequestParts<Arc<Household>> for Steward {
 }
 
 /// The member who has this role on the caller's handset, if the caller is they.
-fn check_is(role: fn(&Charter, HandsetId) -> MemberId, caller: &Caller) -> Result<MemberId, Problem> {
+pub(super) fn check_is(
+    role: fn(&Charter, HandsetId) -> MemberId,
+    caller: &Caller,
+) -> Result<MemberId, Problem> {
     let (members, charter) = (caller.members(), caller.charter());
     let member = role(&charter, charter.member(members[0]).handset);
     if !caller.sees()(member) {
