@@ -36,7 +36,10 @@ function* faultsOf(table) {
   }
 }
 
-const faults = ts.sys.readDirectory(`${SITE}/phrases`, [".json"])
-  .flatMap((file) => [...faultsOf(JSON.parse(readFileSync(file, "utf8")))].map((fault) => `${file} ${fault}`));
-faults.forEach((fault) => console.error(fault));
-process.exitCode = faults.length ? 1 : 0;
+for (const file of ts.sys.readDirectory(`${SITE}/phrases`, [".js"])) {
+  const { default: table } = await import(`data:text/javascript;base64,${readFileSync(file, "base64")}`);
+  for (const fault of faultsOf(table)) {
+    console.error(`${file} ${fault}`);
+    process.exitCode = 1;
+  }
+}

@@ -15,10 +15,9 @@ const POLICY: &str = "default-src 'self'; frame-src http://127.0.0.1:*; frame-an
 /// The one document. It loads the style and the script of a *front*: a folder of `site/` with a `main.js`.
 const PAGE: &str = include_str!("page.html");
 
-const KINDS: [(&str, &str); 4] = [
+const KINDS: [(&str, &str); 3] = [
     (".css", "text/css; charset=utf-8"),
     (".js", "text/javascript; charset=utf-8"),
-    (".json", "application/json"),
     (".svg", "image/svg+xml"),
 ];
 

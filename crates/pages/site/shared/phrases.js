@@ -2,34 +2,32 @@
 // The pages' phrases in the reader's language. The code has them in English, as in t`Pay ${sum}`, and each
 // file of phrases/ gives another language's by that key: "Pay {0}". tests/browser/phrases.js keeps the two in step.
 
+import ar from "../phrases/ar.js";
+import es from "../phrases/es.js";
+
 /** @typedef {string | Partial<Record<Intl.LDMLPluralRule, string>>} Entry A count's entry has each of its plural forms. */
 
 /** Each is named in itself. `locale` gives digits as the amounts have them. */
 export const LANGUAGES = {
-  en: { name: "English", locale: "en-GB", direction: "ltr" },
-  es: { name: "Español (traducido por un modelo)", locale: "es", direction: "ltr" },
-  ar: { name: "العربية (بترجمة نموذج آلي)", locale: "ar-u-nu-latn", direction: "rtl" },
+  en: { name: "English", locale: "en-GB", direction: "ltr", table: {} },
+  es: { name: "Español (traducido por un modelo)", locale: "es", direction: "ltr", table: es },
+  ar: { name: "العربية (بترجمة نموذج آلي)", locale: "ar-u-nu-latn", direction: "rtl", table: ar },
 };
 
 /** A phrase's spaces, and the dot that parts it from a neighbour, are not translated. */
 const EDGES = /^([\s·]*)(.*?)(\s*)$/s;
 
-/** @type {keyof LANGUAGES} */
-export let language = "en";
-
-/** @type {Record<string, Entry>} */
-let table = {};
-
 /** @type {(tag: string) => tag is keyof LANGUAGES} */
 const isShipped = (tag) => Object.hasOwn(LANGUAGES, tag);
 
-/** Takes the language that was picked on this phone, or else its own. Modules read phrases as they load, so this comes first. */
-export async function loadPhrases() {
-  const wanted = [localStorage.language ?? "", ...navigator.languages].map((tag) => tag.split("-")[0]).find(isShipped) ?? "en";
-  if (wanted !== "en") table = await (await fetch(`/site/phrases/${wanted}.json`)).json();
-  language = wanted;
-  Object.assign(document.documentElement, { lang: language, dir: LANGUAGES[language].direction });
-}
+/** Only a member's pages are translated. They take the language that was picked on this phone, or else its own. */
+const wanted = document.documentElement.dataset.front === "member" ? [localStorage.language ?? "", ...navigator.languages] : [];
+export const language = wanted.map((tag) => tag.split("-")[0]).find(isShipped) ?? "en";
+
+/** @type {Record<string, Entry>} */
+const table = LANGUAGES[language].table;
+
+Object.assign(document.documentElement, { lang: language, dir: LANGUAGES[language].direction });
 
 /** The language to format in. English keeps the phone's own way of writing dates. */
 export const dateLocales = () => (language === "en" ? [] : [LANGUAGES[language].locale]);

@@ -1,4 +1,6 @@
-{
+// A member's phrases in Spanish, model-translated.
+
+export default {
   ", from before this handset started. It is not in the day’s total.": ", de antes de que este aparato empezara. No está en el total del día.",
   ", less {0} refunded": ", menos {0} reembolsados",
   ", of which {0} is left to refund": ", de los que quedan {0} por reembolsar",
@@ -696,4 +698,4 @@
   "{0} will get a text with a button to pay it. It stays until it is paid, or you withdraw it.": "{0} recibirá un mensaje con un botón para pagarla. Seguirá ahí hasta que se pague o la retires.",
   "{0} will get a text with a button to pay {1}.": "{0} recibirá un mensaje con un botón para pagar {1}.",
   "{0}, as text": "{0}, como texto"
-}
+};

@@ -1,4 +1,6 @@
-{
+// A member's phrases in Arabic, model-translated.
+
+export default {
   ", from before this handset started. It is not in the day’s total.": "، من قبل أن يبدأ هذا الجهاز. وليست في مجموع اليوم.",
   ", less {0} refunded": "، يُطرح منها {0} مردود",
   ", of which {0} is left to refund": "، بقي منه {0} يمكن ردّه",
@@ -696,4 +698,4 @@
   "{0} will get a text with a button to pay it. It stays until it is paid, or you withdraw it.": "ستصل إلى {0} رسالة فيها زر لدفعها. وتبقى حتى تُدفع أو تسحبها.",
   "{0} will get a text with a button to pay {1}.": "ستصل إلى {0} رسالة فيها زر لدفع {1}.",
   "{0}, as text": "{0}، نصًا"
-}
+};
