@@ -6,10 +6,11 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
-use harrow_base::Time;
+use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, RelayId, Urgency, WardId};
 use harrow_ledger::wallet::Held;
 
+use super::bustle::Bustle;
 use super::drawer::Drawer;
 use super::till::Till;
 use super::vouchers::Vouchers;
@@ -17,7 +18,7 @@ use crate::message::{BasePage, Message};
 use crate::papers::{Certificate, Cut, Endorsed, Record, Stamp, Voucher, Wire};
 use crate::parameters::evidence::*;
 use crate::rules::Seq;
-use crate::turn::Turn;
+use crate::turn::{Turn, earliest};
 
 /// What the member's witnesses are believed to have seen of one ward's payments.
 #[derive(Clone, Default)]
@@ -98,7 +99,7 @@ impl Shown {
 
 #[derive(Default)]
 pub struct Evidence {
-    pub vouchers: Vouchers,
+    vouchers: Vouchers,
     shown: BTreeMap<WardId, Shown>,
     /// What was shown before the last showing, which may not have arrived.
     before: BTreeMap<WardId, Shown>,
@@ -111,9 +112,42 @@ pub struct Evidence {
     doubts: u32,
     /// A witness that has since said that it has not seen the money.
     doubter: Option<RelayId>,
+    /// How long a payment waits for one proof, and how much longer if it needs several.
+    waits: (Duration, Duration),
+    /// Since when the next payment has lacked proof, and until when it is to wait for that.
+    lacking: Option<(Time, Option<Time>)>,
 }
 
 impl Evidence {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, member: MemberId, bustle: &Bustle) {
+        let shortfall = bustle.lane(turn.charter.member(member).ward).shortfall(turn.now);
+        let longest = PROOF_WAIT * bustle.is_at_market(turn).into();
+        self.waits = (longest.mul_f32(shortfall), longest.mul_f32(bustle.crowding(turn.now)));
+        self.lacking = self.lacking.map(|(since, until)| (since, until.filter(|&it| turn.now < it)));
+        self.vouchers.handle_timeout(turn, member);
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        earliest([self.vouchers.due(), self.lacking.and_then(|(_, until)| until)])
+    }
+
+    /// As [`Self::prove`], for a payment that is not signed yet. A proof costs the relays as much as a batch, and serves one
+    /// payer. So at a market it waits while they are short. In brisk trade it also waits while no one ward's takings would
+    /// do, since the more a stall has taken, the fewer proofs it needs.
+    pub fn prove_in_turn(&mut self, turn: &mut Turn, till: &mut Till, home: WardId, needed: i128) -> bool {
+        let unproven =
+            till.drawers.iter().filter(|it| it.held.ward() != home).map(|it| {
+                it.at_least() - self.shown.get(&it.held.ward()).map_or(0, Shown::total).max(it.proven)
+            });
+        let lacking = needed - till.at_least() + unproven.clone().sum::<i128>();
+        let since = self.lacking.map_or(turn.now, |(since, _)| since);
+        let until = since + self.waits.0 + self.waits.1 * (unproven.max() < Some(lacking)).into();
+        let until = (lacking > 0 && turn.now < until).then_some(until);
+        let is_proven = until.is_none() && self.prove(turn, till, home, needed);
+        self.lacking = (!is_proven).then_some((since, until));
+        is_proven
+    }
+
     /// Shows the ward enough to prove takings of `needed`. If that takes vouchers which the till does
     /// not have, asks for them and returns false.
     pub fn prove(&mut self, turn: &mut Turn, till: &mut Till, home: WardId, needed: i128) -> bool {
@@ -139,7 +173,9 @@ impl Evidence {
                     now.best_step(&till.drawers[ward.index()], self.vouchers.best(ward), goal, turn)?;
                 Some((after.total() - now.total(), ward, after, record))
             };
-            let Some((_, ward, after, record)) = others().filter_map(step).max_by_key(|(gain, ..)| *gain)
+            // A voucher that has just been asked for will be shown in any case.
+            let unasked = others().filter(|&ward| self.vouchers.tries(ward) != 1);
+            let Some((_, ward, after, record)) = unasked.filter_map(step).max_by_key(|(gain, ..)| *gain)
             else {
                 break;
             };

@@ -8,7 +8,6 @@ use harrow_charter::{Address, MemberId, Urgency, WardId};
 
 use crate::message::{Message, Request};
 use crate::papers::{Endorsed, Record, Voucher};
-use crate::parameters::evidence::{IN_TRANSIT, RUSH_WAIT_MAX};
 use crate::query::{Query, ask};
 use crate::turn::Turn;
 
@@ -18,8 +17,6 @@ pub struct Vouchers {
     best: BTreeMap<WardId, Endorsed<Voucher>>,
     /// With the sum that would answer it.
     asked: BTreeMap<WardId, (i128, Query)>,
-    /// Since when the questions have waited for a rush to end.
-    held_since: Option<Time>,
 }
 
 impl Vouchers {
@@ -47,14 +44,8 @@ impl Vouchers {
         self.asked.values().map(|(_, query)| query.due).min()
     }
 
-    /// A voucher costs the relays as much as a batch, and in a rush a thousand payments would wait behind it.
-    pub fn handle_timeout(&mut self, turn: &mut Turn, member: MemberId, is_rush: bool) {
-        self.held_since = self.held_since.or(Some(turn.now)).filter(|_| is_rush && !self.asked.is_empty());
-        let is_held = self.held_since.is_some_and(|since| turn.now.since(since) < RUSH_WAIT_MAX);
+    pub fn handle_timeout(&mut self, turn: &mut Turn, member: MemberId) {
         for (&ward, (_, query)) in &mut self.asked {
-            if is_held && query.due <= turn.now {
-                query.due = turn.after_about(IN_TRANSIT.first);
-            }
             query.poll(turn).inspect(|&attempt| ask(turn, ward, Request::Voucher(member), attempt));
         }
     }

@@ -1,6 +1,7 @@
 //! What it costs to show a ward its member's takings, and how long a payment waits for that.
 
-use harrow_charter::Address;
+use harrow_base::Duration;
+use harrow_charter::{Address, RelayId, Ward, WardId};
 use harrow_ledger::papers::{Record, Seats};
 use harrow_payments::message::{Message, Want};
 use harrow_payments::wallet::Outcome::{Completed, Refused};
@@ -10,26 +11,57 @@ use crate::kinds::*;
 use crate::late_payments::{be_at_home, large_market, trade_for};
 use crate::market::{announce, market, pay_in_turn};
 
-#[test]
-fn a_voucher_waits_for_the_end_of_a_rush_but_not_for_ever() {
-    let wait = |rush_s| {
-        let mut exchange = market(0.0);
-        pay_in_turn(&mut exchange, &[ANN, BEN, CAT], 200);
-        (1..12).for_each(|orders| announce(&mut exchange, ANN, 30 + orders));
+/// The seconds that the stall takes to pay so much, while a batch of `orders` leaves the market every ten.
+fn seconds_to_spend(exchange: &mut Exchange, amount: u64, orders: u8) -> u64 {
+    let request = exchange.pay(VENDOR, DAN, amount);
+    let is_done = |&second: &u64| {
+        if second.is_multiple_of(10) {
+            announce(exchange, CAT, orders);
+        }
         exchange.wait_s(1);
-        let request = exchange.pay(VENDOR, DAN, 300);
-        let is_done = |&second: &u64| {
-            if second < rush_s && second.is_multiple_of(10) {
-                announce(&mut exchange, ANN, 40);
-            }
-            exchange.wait_s(1);
-            exchange.outcome(request) == Some(Completed)
-        };
-        (0..3600).find(is_done).expect("it is paid")
+        exchange.outcome(request) == Some(Completed)
     };
-    let (behind_short_rush, behind_endless_rush) = (wait(20), wait(3600));
-    assert!((20..behind_endless_rush).contains(&behind_short_rush), "{behind_short_rush}");
-    assert!(behind_endless_rush < 900, "{behind_endless_rush}");
+    (0..3600).find(is_done).expect("it is paid")
+}
+
+#[test]
+fn a_proof_waits_while_the_votes_tell_of_dry_relays_but_not_for_ever() {
+    let [ample, dry] = [10, 2].map(|reserve_s| {
+        let mut exchange = market(0.0);
+        pay_in_turn(&mut exchange, &[ANN, BEN], 200);
+        exchange.reserve = Duration::from_secs(reserve_s);
+        seconds_to_spend(&mut exchange, 100, 6);
+        seconds_to_spend(&mut exchange, 100, 6)
+    });
+    assert!(ample < 120 && (400..900).contains(&dry), "{ample}, {dry}");
+}
+
+/// Ann and Cat are of two wards, and have each paid the stall 100. It wants to spend 150.
+#[test]
+fn in_brisk_trade_a_payment_that_needs_two_wards_proofs_waits_until_one_would_do() {
+    let [(alone, proofs), (helped, fewer)] = [None, Some(100)].map(|later_taking| {
+        let mut charter = charter();
+        let old = charter.member(CAT).ward.index();
+        let free = (0..14).map(RelayId::at).filter(|it| !charter.wards[old].seats.contains(it));
+        let seats = Vec::from_iter(free).try_into().unwrap();
+        charter.wards[old].members.to_mut().retain(|&it| it != CAT);
+        charter.members.at_mut(CAT.index()).ward = WardId::at(charter.wards.len());
+        charter.wards.push(Ward { seats, members: vec![CAT].into(), market: None });
+        let mut exchange = Exchange::under(charter);
+        pay_in_turn(&mut exchange, &[ANN, CAT], 30);
+        exchange.market = Some(0.0);
+        (6..12).for_each(|orders| announce(&mut exchange, CAT, orders));
+        exchange.wait_s(1);
+        exchange.said.clear();
+        later_taking.map(|it| exchange.pay(BEN, VENDOR, it));
+        let seconds = seconds_to_spend(&mut exchange, 150, 6);
+        let is_proof = |(from, to, it): &&(Address, Address, Message)| {
+            *from == handset(VENDOR) && matches!((to, it), (Address::Ward(_), Message::Show { .. }))
+        };
+        (seconds, exchange.said.iter().filter(is_proof).count())
+    });
+    assert!(helped < 200 && alone < 900, "{helped}, {alone}");
+    assert_eq!((proofs, fewer), (2, 1));
 }
 
 /// The seat has missed the second of five showings.

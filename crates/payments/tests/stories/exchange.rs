@@ -305,7 +305,7 @@ impl Exchange {
         Self::under(charter_with(neighbours, true))
     }
 
-    fn under(charter: Charter) -> Self {
+    pub fn under(charter: Charter) -> Self {
         let mut exchange = Self {
             charter,
             now: Time::from_secs(1000),
@@ -344,7 +344,8 @@ impl Exchange {
             requests: 0,
             checks: Checks::default(),
         };
-        let seats = [ANN, VENDOR].into_iter().flat_map(|member| exchange.witnesses(member));
+        let seats = exchange.charter.wards.iter().flat_map(|ward| ward.seats).map(Address::Relay);
+        let seats = BTreeSet::from_iter(seats).into_iter();
         let nodes: Vec<_> = seats.chain([ANN, BEN, CAT, DAN, VENDOR].map(handset)).collect();
         nodes.into_iter().for_each(|node| exchange.boot(node, Start::Founding));
         exchange
@@ -426,7 +427,7 @@ impl Exchange {
         let moved_keys = self.moved_keys.clone();
         let machine = self.with_turn(node, |turn| match node {
             Address::Relay(relay) => {
-                let ward = [ANN, VENDOR].map(|member| turn.charter.member(member).ward);
+                let ward = [ANN, CAT, VENDOR].map(|member| turn.charter.member(member).ward);
                 let seat =
                     |ward| Some((ward, turn.charter.ward(ward).seats.iter().position(|&it| it == relay)?));
                 let (ward, seat) = ward.into_iter().find_map(seat).unwrap();

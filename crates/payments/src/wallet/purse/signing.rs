@@ -126,7 +126,7 @@ impl Purse {
         let (place, memo, takings) = (keyed.place, keyed.purchase.memo(), self.till.bounds());
         match self.payer.verdict(keyed, takings, turn.charter) {
             Verdict::Pay { from_takings }
-                if !self.evidence.prove(turn, &mut self.till, self.ward, from_takings) =>
+                if !self.evidence.prove_in_turn(turn, &mut self.till, self.ward, from_takings) =>
             {
                 return false;
             }
