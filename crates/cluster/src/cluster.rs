@@ -154,7 +154,7 @@ async fn settling(stage: &Stage, mut played: mpsc::Receiver<NodeId>) {
 }
 
 pub(crate) fn air_arguments(layout: &Layout, source: &Path, diary: &Path) -> Vec<OsString> {
-    let Layout { start_unix_s, speed, real_time, machines, first_port } = layout;
+    let Layout { start_unix_s, speed, real_time, machines, first_port, .. } = layout;
     let mut arguments = vec!["air".into(), source.into(), "--diary".into(), diary.into()];
     let options =
         [format!("--start-at={start_unix_s}"), format!("--speed={speed}"), format!("--port={first_port}")];

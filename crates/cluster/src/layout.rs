@@ -26,6 +26,8 @@ pub struct Layout {
     pub machines: Vec<String>,
     /// Node `n`'s radio is at this port plus `n`: by UDP at a relay's machine, by TCP at the air's.
     pub first_port: u16,
+    /// Whether each node has memory for a disk mark.
+    pub has_marks: bool,
 }
 
 /// From one second of the scenario until another, written `FROM..UNTIL`.

@@ -88,7 +88,9 @@ impl Stage {
     pub fn set_clock(&self, node: NodeId, clock: NodeClock) -> Result<()> {
         let (folder, clock) = (self.folder(node), self.layout.node_clock(clock));
         let settings = folder.settings()?;
-        if settings.clock == clock && settings.mark_memory.is_some() {
+        if !self.layout.has_marks {
+            return folder.set_settings(&Settings { clock, ..settings });
+        } else if settings.clock == clock && settings.mark_memory.is_some() {
             return Ok(());
         }
         write_durably(&folder.path().join(MARK_MEMORY), b"")?;
@@ -101,6 +103,9 @@ impl Stage {
         self.furnish(node, Start::Restart)?;
         self.set_clock(node, first_clock(scenario, node))?;
         let mut store = Store::open(&folder.database())?;
+        if !self.layout.has_marks {
+            return Ok(store.save(&scenario.set_up(node), Time::ZERO, &[])?);
+        }
         store.mark_in(&MarkMemory::new(folder.path(), Some(MARK_MEMORY.as_ref()), None)?)?;
         Ok(store.save(&scenario.set_up_with_mark(node), Time::ZERO, &[])?)
     }

@@ -33,7 +33,14 @@ impl Testbed {
         draft.write(&source)?;
         let (start_unix_s, first_port) =
             (Clock::unix_now().as_secs(), Layout::free_ports(scenario.nodes.len())?);
-        let layout = Layout { start_unix_s, speed, real_time: None, machines: Vec::new(), first_port };
+        let layout = Layout {
+            start_unix_s,
+            speed,
+            real_time: None,
+            machines: Vec::new(),
+            first_port,
+            has_marks: true,
+        };
         let mut air =
             Process::start(air_arguments(&layout, &source, &source.join("diary")), source.join("log"))?;
         air.first_word().await?;

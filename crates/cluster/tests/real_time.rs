@@ -6,7 +6,14 @@ use harrow_scenario::NodeClock;
 
 fn layout() -> Layout {
     let real_time = Some("200..260".parse().unwrap());
-    Layout { start_unix_s: 1000, speed: 20.0, real_time, machines: Vec::new(), first_port: 0 }
+    Layout {
+        start_unix_s: 1000,
+        speed: 20.0,
+        real_time,
+        machines: Vec::new(),
+        first_port: 0,
+        has_marks: true,
+    }
 }
 
 #[test]

@@ -53,8 +53,14 @@ impl Demo {
         scenario.appoint_steward(desk, valley::VACANCIES_PER_SPOT);
         let (start_unix_s, first_port) =
             (Clock::unix_now().as_secs(), Layout::free_ports(scenario.nodes.len())?);
-        let layout =
-            Layout { start_unix_s, speed: options.speed, real_time: None, machines: Vec::new(), first_port };
+        let layout = Layout {
+            start_unix_s,
+            speed: options.speed,
+            real_time: None,
+            machines: Vec::new(),
+            first_port,
+            has_marks: true,
+        };
         let live = Arc::new(Live::set(scenario, layout, folder)?);
         let pocket =
             options.pocket.map(|firmware| Pocket::new(live.clone(), &firmware).map(Arc::new)).transpose()?;

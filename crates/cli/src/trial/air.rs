@@ -34,6 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     harrow_cluster::process::follow_parent();
     check_kind(&args.diary, "a diary", diary::is_diary)?;
     let layout = Layout {
+        has_marks: true,
         start_unix_s: args.start_at,
         speed: args.speed,
         real_time: args.real_time,

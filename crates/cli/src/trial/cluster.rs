@@ -35,6 +35,9 @@ pub struct Args {
     /// that is then played is kept in RUN/scenario
     #[arg(long, value_name = "FAULTS")]
     storm: Option<usize>,
+    /// Give no node the memory beside its clock, so that none can prove its disk current after a restart
+    #[arg(long)]
+    no_marks: bool,
     /// The first of as many ports as there are nodes
     #[arg(long)]
     port: Option<u16>,
@@ -84,6 +87,7 @@ pub fn run(mut args: Args) -> Result<()> {
             None => SPREAD_PORT,
         },
         machines,
+        has_marks: !args.no_marks,
     };
     let end = args.until.map_or(scenario.end, |until| scenario.end.min(Time::from_secs(until)));
 

@@ -203,3 +203,14 @@ fn a_balance_that_is_still_unchecked_at_the_end_of_a_rehearsal_is_not_called_wro
     assert!(summary.contains("every promise was kept") && summary.contains("UNCHECKED"), "{played:?}");
     assert_eq!(played.status.code(), Some(3));
 }
+
+#[test]
+fn a_rehearsal_with_no_marks_gives_no_node_one_and_keeps_every_promise_through_a_restart() {
+    let events = [(100.0, befall("off", "h1")), (130.0, befall("on", "h1")), (300.0, pay("one", "m1", "m0"))];
+    let rehearsal = Rehearsal::of(&events);
+    let summary = succeeds(&mut rehearsal.cluster("run", &["--speed", "60", "--no-marks"]));
+    assert!(summary.contains("all was settled") && summary.contains("every promise was kept"), "{summary}");
+    let settings =
+        |node: &str| Folder::at(rehearsal.0.path().join("run/nodes").join(node)).settings().unwrap();
+    assert_eq!(["r0", "h0", "h1"].map(|node| settings(node).mark_memory), [None, None, None]);
+}
