@@ -1,5 +1,5 @@
 # 188. A balance stays unchecked for hours if the first three tries of its check are lost
-**State:** open.
+**State:** fixed. Seats now queue what they cannot afford, so later tries no longer wait for idle relays. They are still spread over 10 s for each member of the ward.
 
 ## How it showed
 Up to 4 of 24 restarts on a simulated ordinary day, in [fresh-checks.md](../fresh-checks.md). A model that read the journal found that it had no row (K22).

@@ -198,7 +198,7 @@ Not every number is used.
 | [185](185-a-new-taking-could-not-be-added.md) | A checked balance could not be spent while the paying ward was down | fixed |
 | [186](186-a-base-behind-the-archive.md) | A till that had archived past a bypass refused every later base | fixed |
 | [187](187-a-checked-balance-can-be-behind.md) | A checked balance can be behind | open |
-| [188](188-a-lost-check-waits-for-idle-relays.md) | A balance stays unchecked for hours if the first three tries of its check are lost | open |
+| [188](188-a-lost-check-waits-for-idle-relays.md) | A balance stays unchecked for hours if the first three tries of its check are lost | fixed |
 | [200](200-waking-peers-were-trusted.md) | Three relays on old images woke on each other's word, and a number was spent twice | partly fixed |
 | [201](201-three-forgotten-votes.md) | Three forgotten votes could be made up to a certificate | partly fixed |
 | [202](202-awake-with-a-forgotten-vote.md) | A witness that was awake went on voting after it had met a vote that it had forgotten | fixed |

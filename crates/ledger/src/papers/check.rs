@@ -119,28 +119,79 @@ impl View {
     }
 }
 
-/// Seats nearly always agree, so a view is written only where it differs from the one before.
-impl Wire for Check {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        (self.member, (self.nonce, self.tag)).emit(to, charter);
-        Seats::from_iter(self.views.keys().copied()).emit(to, charter);
+/// Several members' checks, which go round the ward together.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Checks(pub Vec<Check>);
+
+/// Each seat that has added its view, with the age of its totals.
+type Ages = Vec<(Seat, AgeSecs)>;
+
+impl Check {
+    fn ages(&self) -> Ages {
+        self.views.iter().map(|(&seat, &(_, age))| (seat, age)).collect()
+    }
+
+    /// Seats nearly always agree, so a view is written only where it differs from the one before. The ages are written only
+    /// if they differ from the `usual` ones.
+    fn emit_beside(&self, usual: &Ages, to: &mut Writer, charter: &Charter) {
+        ((self.member, self.nonce), (self.tag, self.ages() == *usual)).emit(to, charter);
+        if self.ages() != *usual {
+            Seats::from_iter(self.views.keys().copied()).emit(to, charter);
+            self.views.values().for_each(|(_, age)| age.emit(to, charter));
+        }
         let mut before = &View::blank(charter);
-        for (view, age) in self.views.values() {
-            ((view != before).then(|| view.changes_from(before)), *age).emit(to, charter);
+        for (view, _) in self.views.values() {
+            (view != before).then(|| view.changes_from(before)).emit(to, charter);
             before = view;
         }
     }
 
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (member, (nonce, tag)) = Wire::parse(from, charter)?;
+    fn parse_beside(mut ages: Ages, from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let ((member, nonce), (tag, are_usual)): (_, (_, bool)) = Wire::parse(from, charter)?;
+        if !are_usual {
+            let seats = Seats::parse(from, charter)?.iter();
+            ages = seats.map(|seat| Ok((seat, Wire::parse(from, charter)?))).collect::<Result<_, _>>()?;
+        }
         let (mut views, mut view) = (BTreeMap::new(), View::blank(charter));
-        for seat in Seats::parse(from, charter)?.iter() {
-            let (changes, age): (Option<Changes>, _) = Wire::parse(from, charter)?;
-            if let Some(changes) = changes {
+        for (seat, age) in ages {
+            if let Some(changes) = Wire::parse(from, charter)? {
                 view = view.changed_by(changes)?;
             }
             views.insert(seat, (view.clone(), age));
         }
         Ok(Self { member, nonce, views, tag })
+    }
+}
+
+impl Wire for Check {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.emit_beside(&Ages::new(), to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Self::parse_beside(Ages::new(), from, charter)
+    }
+}
+
+impl Wire for Checks {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        let mut usual = Ages::new();
+        for check in &self.0 {
+            to.flag(true);
+            check.emit_beside(&core::mem::replace(&mut usual, check.ages()), to, charter);
+        }
+        to.flag(false);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let mut checks = Vec::new();
+        while from.flag()? {
+            checks.push(Check::parse_beside(
+                checks.last().map(Check::ages).unwrap_or_default(),
+                from,
+                charter,
+            )?);
+        }
+        Ok(Self(checks))
     }
 }

@@ -31,7 +31,7 @@ pub(crate) use batch::KEPT_DAYS;
 pub use batch::{Batch, DAY, Reference, Stamp, Submission};
 pub use bypass::Bypass;
 pub use certificate::{Certificate, Objections, Phase, Tally};
-pub use check::{AgeSecs, Check, Credited, View};
+pub use check::{AgeSecs, Check, Checks, Credited, View};
 pub use checkpoint::{Checkpoint, CheckpointBody, ClosedBooks, Height};
 pub use credits::{BroughtForward, Ceiling, Challenge, Cut, RunningTotals, Voucher};
 pub use endorsement::{Attestation, Endorsed, Endorsement};

@@ -10,8 +10,8 @@ use harrow_ledger::{wire_fields, wire_variants};
 use super::Message;
 use super::address::AddressWire;
 use crate::papers::{
-    BroughtForward, Certificate, Challenge, Check, Checkpoint, Endorsed, Nonce, OpenPayments, PAGE_BYTES,
-    Reference, RunningTotals, SaleNumber, Seats, Stamp, Total, Voucher, Wire,
+    BroughtForward, Certificate, Challenge, Check, Checkpoint, Checks, Endorsed, Nonce, OpenPayments,
+    PAGE_BYTES, Reference, RunningTotals, SaleNumber, Seats, Stamp, Total, Voucher, Wire,
 };
 use crate::rules::Seq;
 
@@ -130,8 +130,10 @@ pub enum Draft {
     Challenge((Challenge, Vec<Nonce>)),
     BroughtForward(Endorsed<BroughtForward>),
     Checkpoint(Checkpoint),
+    /// They go back to the seat that began them, which hands them out.
+    Checks(Checks),
 }
-wire_variants!(Draft { 0 Check, 1 Voucher, 2 Reissue, 3 Totals, 4 Challenge, 5 BroughtForward, 6 Checkpoint });
+wire_variants!(Draft { 0 Check, 1 Voucher, 2 Reissue, 3 Totals, 4 Challenge, 5 BroughtForward, 6 Checkpoint, 7 Checks });
 
 impl Draft {
     pub fn signers(&self) -> Seats {
@@ -139,6 +141,7 @@ impl Draft {
             Self::Reissue(it) => it.tally.votes.keys().copied().collect(),
             Self::Voucher(it) => it.endorsement.signers,
             Self::Check(it) => it.views.keys().copied().collect(),
+            Self::Checks(it) => it.0.iter().take(1).flat_map(|it| it.views.keys().copied()).collect(),
             Self::Totals((it, _)) => it.endorsement.signers,
             Self::Challenge((it, _)) => (0..SEATS).filter(|&seat| it.0[seat] != 0).collect(),
             Self::BroughtForward(it) => it.endorsement.signers,

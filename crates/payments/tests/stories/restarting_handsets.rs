@@ -235,18 +235,17 @@ fn and_the_one_that_was_passed_is_paid_once_if_the_disk_had_forgotten_takings() 
 
 #[test]
 fn a_member_with_little_credit_left_is_checked_before_a_large_market_though_the_relays_are_not_idle() {
-    for (spent, is_checked) in [(1, false), (LIMIT, true)] {
+    for (spent, wait_s) in [(1, 3600), (LIMIT, 1200)] {
         let mut exchange = Exchange::with_market(NEIGHBOURS);
         exchange.pay(ANN, BEN, spent);
         exchange.wait_s(300);
         exchange.scarcity_at_home = 0.7;
-        // As the seats shed them, when many have started together.
         exchange.lose(|_, _, it| asks_check(it));
         exchange.switch_on(handset(ANN));
         exchange.wait_s(600);
         exchange.heal();
-        exchange.wait_s(1200);
-        assert_eq!(exchange.is_balance_checked(handset(ANN), ANN), is_checked);
+        exchange.wait_s(wait_s);
+        assert!(exchange.is_balance_checked(handset(ANN), ANN));
     }
 }
 
@@ -768,4 +767,50 @@ fn a_large_village_that_starts_at_once_claims_a_few_batches_at_a_time() {
         crate::queues::batches_sent(&exchange).iter().map(|it| it.orders.len()).sum::<usize>()
     }));
     assert!(claims.iter().sum::<usize>() >= members.len() && claims.iter().all(|&it| it <= 40), "{claims:?}");
+}
+
+#[test]
+fn a_large_village_that_asks_at_once_is_checked_in_shared_drafts_within_two_hours() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    let members = exchange.charter.ward(exchange.charter.member(ANN).ward).members.to_vec();
+    exchange.scarcity_at_home = 0.6;
+    members.iter().for_each(|&member| exchange.restart_from(handset(member), first_disk(member)));
+    exchange.wait_s(2 * 3600);
+    assert!(members.iter().all(|&member| exchange.is_balance_checked(handset(member), member)));
+    let is_step =
+        |it: &Message| matches!(it, Message::Sign { draft: Draft::Check(_) | Draft::Checks(_), .. });
+    let steps = exchange.said.iter().filter(|(.., it)| is_step(it)).count();
+    assert!(steps < 3 * members.len(), "{steps} steps, where a check that goes alone takes four");
+}
+
+#[test]
+fn and_though_the_first_shared_drafts_are_lost() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    let members = exchange.charter.ward(exchange.charter.member(ANN).ward).members.to_vec();
+    members.iter().for_each(|&member| exchange.restart_from(handset(member), first_disk(member)));
+    exchange.lose(|_, _, it| matches!(it, Message::Signed { draft: Draft::Checks(_), .. }));
+    exchange.wait_s(1800);
+    assert!(!members.iter().all(|&member| exchange.is_balance_checked(handset(member), member)));
+    exchange.heal();
+    exchange.wait_s(2 * 3600);
+    assert!(members.iter().all(|&member| exchange.is_balance_checked(handset(member), member)));
+}
+
+#[test]
+fn tills_whose_days_end_together_share_a_batch_for_their_voids() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    let tills = Vec::from_iter((1..=6).map(|neighbour| MemberId(VENDOR.0 + neighbour)));
+    for &till in &tills {
+        exchange.restart_from(handset(till), first_disk(till));
+        exchange.wait_s(600);
+        let (_, number) = exchange.open_sale(till);
+        exchange.with_wallet(till, |wallet, _| wallet.note_sale(till, number));
+        exchange.pay(ANN, till, 1);
+        exchange.wait_s(1200);
+    }
+    exchange.said.clear();
+    tills.iter().for_each(|&till| exchange.with_wallet(till, |wallet, turn| wallet.end_day(turn, till)));
+    exchange.wait_s(300);
+    let batches = Vec::from_iter(crate::queues::batches_sent(&exchange).iter().map(|it| it.orders.len()));
+    assert_eq!(batches, [tills.len()]);
 }

@@ -112,8 +112,8 @@ impl Purse {
         let order = self.payer.offer(turn.charter)?;
         let first = self.payer.payments().first_in_line();
         let waited = first.map_or(Duration::ZERO, |(_, keyed)| turn.now.since(keyed.keyed_at));
-        let for_claim = self.claims.shared_until(turn.now).filter(|_| order.order.is_claim());
-        let shared_until = gathers_until.or(for_claim).filter(|&at| turn.now < at);
+        let for_upkeep = self.claims.shared_until(turn, &self.payer, &order.order);
+        let shared_until = gathers_until.or(for_upkeep).filter(|&at| turn.now < at);
         Some(Handover::Order { order, is_alone, is_first_try, waited, shared_until })
     }
 

@@ -5,10 +5,11 @@
 //! that has missed them all claims as it reaches the market.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{MemberId, Ward};
+use harrow_charter::{MemberId, Tenancy, Ward};
 use harrow_ledger::wallet::{DeviceState, Payer};
 use rand::Rng;
 
+use crate::papers::{Deed, Order, Reason};
 use crate::turn::{Turn, earliest};
 use crate::wallet::bustle::Bustle;
 
@@ -141,9 +142,14 @@ impl Claims {
         ])
     }
 
-    /// When the batch leaves, of an appointment that has begun.
-    pub fn shared_until(&self, now: Time) -> Option<Time> {
-        self.appointment.filter(|it| it.offer_at <= now).map(|it| it.leaves_at)
+    /// When the batch leaves, of an appointment that has begun. A till's void gathers too, since all days end at midnight.
+    pub fn shared_until(&self, turn: &Turn, payer: &Payer, order: &Order) -> Option<Time> {
+        let is_unawaited =
+            matches!(payer.tenancy(), Tenancy::Holds(_)) && payer.payments().first_in_line().is_none();
+        if order.deed == Deed::Void(Reason::Fence) && is_unawaited && has_large_market(turn, self.member) {
+            return Some(turn.now + GATHERING);
+        }
+        self.appointment.filter(|it| it.offer_at <= turn.now && order.is_claim()).map(|it| it.leaves_at)
     }
 
     /// Whether the order in hand is a claim ahead of need. Hundreds of those, each tried every few minutes,

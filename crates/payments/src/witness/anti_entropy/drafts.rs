@@ -10,7 +10,7 @@ use harrow_charter::{Address, SEATS, Urgency};
 use super::AntiEntropy;
 use super::listing::list_payments;
 use crate::message::{Asker, Draft, Message, Request, Route, Try};
-use crate::papers::{Endorsed, Manifest, Record, Reference, Seat, Seats, Wire, page_of};
+use crate::papers::{Check, Endorsed, Manifest, Record, Reference, Seat, Seats, Wire, page_of};
 use crate::parameters::checkpoints::UNANIMOUS_TRIES;
 use crate::parameters::drafts::{DUPLICATE_WINDOW, REDRAFTS_MAX, REMEMBERED_MAX};
 use crate::turn::Turn;
@@ -36,10 +36,10 @@ impl PassedDrafts {
 
 /// Totals can be signed only until the next batch changes them, and an answer that stood in a queue would be asked for again.
 fn urgency_of(draft: &Draft, route: Route) -> Urgency {
-    if matches!(draft, Draft::Totals(_) | Draft::Challenge(_) | Draft::Checkpoint(_)) {
-        Urgency::Payment
-    } else {
-        route.attempt.urgency()
+    match draft {
+        Draft::Totals(_) | Draft::Challenge(_) | Draft::Checkpoint(_) => Urgency::Payment,
+        Draft::Checks(_) => Urgency::Text,
+        _ => route.attempt.urgency(),
     }
 }
 
@@ -88,8 +88,10 @@ impl AntiEntropy {
 
     pub fn review_draft(&mut self, turn: &mut Turn, me: &mut Replica, mut draft: Draft, mut route: Route) {
         me.hear_of_aside(turn.now, Aside::Draft);
-        if let Draft::Checkpoint(_) = draft {
-            self.checkpointer.note_try(route.attempt);
+        match &draft {
+            Draft::Checkpoint(_) => self.checkpointer.note_try(route.attempt),
+            Draft::Checks(checks) => self.held_checks.leave_to_peer(checks),
+            _ => {}
         }
         let earlier_signers = draft.signers();
         let has_signed = self.sign_draft(turn, me, &mut draft);
@@ -106,15 +108,15 @@ impl AntiEntropy {
 
     /// Says whether the draft agrees with this seat's books.
     fn sign_draft(&mut self, turn: &mut Turn, me: &mut Replica, draft: &mut Draft) -> bool {
+        let mut add_view =
+            |check: &mut Check| me.core.add_view(&turn.context(), check) && check.is_unanimous();
         match draft {
             Draft::Reissue(certificate) => me.core.reissue(&turn.context(), certificate),
             Draft::Voucher(voucher) => me.core.vouch(&turn.context(), voucher),
             Draft::BroughtForward(paper) => me.core.sign_brought_forward(&turn.context(), paper),
             Draft::Checkpoint(checkpoint) => me.core.sign_checkpoint(&mut turn.context(), checkpoint),
-            Draft::Check(check) => {
-                let has_signed = me.core.add_view(&turn.context(), check);
-                has_signed && check.is_unanimous()
-            }
+            Draft::Check(check) => add_view(check),
+            Draft::Checks(checks) => checks.0.iter_mut().map(add_view).filter(|agrees| !agrees).count() == 0,
             Draft::Totals((totals, open)) => {
                 open.extend(me.core.open_payments(totals.body.to, turn.charter));
                 me.core.sign_totals(&turn.context(), totals)

@@ -122,6 +122,9 @@ impl AntiEntropy {
             Message::Signed { draft: Draft::Challenge((challenge, _)), .. } => {
                 self.hear_challenge(turn, me, challenge)
             }
+            Message::Signed { draft: Draft::Checks(checks), .. } => {
+                self.held_checks.hand_out(turn, me, checks)
+            }
             Message::Sign { draft, route, .. } => self.review_draft(turn, me, draft, route),
             Message::Closed { checkpoint, .. } => self.hear_checkpoint(turn, me, peer, checkpoint),
             Message::Ask { request: Request::Page((name, page)), .. } => {

@@ -23,7 +23,6 @@ fn a_balance_is_not_called_checked_once_another_handset_has_spent_from_it() {
 }
 
 #[test]
-#[should_panic(expected = "it was unchecked for over half an hour")]
 fn a_check_whose_first_tries_are_lost_is_soon_made_again_among_busy_relays() {
     let mut exchange = Exchange::in_use();
     exchange.scarcity_at_home = 0.6;
