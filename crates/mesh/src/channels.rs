@@ -4,6 +4,8 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use harrow_base::Dice;
+use harrow_base::radio::SpreadingFactor::{Sf7, Sf8};
+use harrow_base::radio::Tuning;
 use harrow_charter::{Charter, WardId};
 use rand::Rng;
 
@@ -42,9 +44,12 @@ impl Channels {
     }
 
     /// In a rush a large ward fills a channel. So it is the smallest that share one, with each other or with the uplinks.
-    pub fn room(&self, ward: WardId) -> u8 {
+    /// The second on a side channel speaks at SF8, which the first neither senses nor collides with.
+    pub fn room(&self, ward: WardId) -> Tuning {
         let (rank, count) = (self.ward_ranks[ward.index()], self.rooms.len() as u16);
-        nth(&self.rooms, if rank / count % 2 == 0 { rank } else { count - 1 - rank % count })
+        let is_second = rank / count % 2 == 1;
+        let channel = nth(&self.rooms, if is_second { count - 1 - rank % count } else { rank });
+        Tuning { channel, sf: if is_second && channel != COMMON { Sf8 } else { Sf7 } }
     }
 
     /// For a handset's frame to a relay.

@@ -8,6 +8,7 @@ use harrow_base::{Duration, Time};
 use rand::Rng;
 
 use super::narrow::Turnstile;
+use super::persistence::Persistence;
 use crate::channels::COMMON;
 use crate::hop::Core;
 
@@ -53,8 +54,6 @@ const ACK_GAP: Duration = Duration::from_millis(35);
 const REMINDER_CLEARS: u8 = 2;
 /// Slots for payments, for a channel full of long frames. With 20, nearly half of a rush's certificates collided.
 const SLOTS_PER_LOAD: f32 = 90.0;
-/// An offer that follows another within this is a repeat: the room is too crowded for the first to have been heard.
-const OFFER_MEMORY: Duration = Duration::from_secs(15);
 /// Those who have kept quiet for the relays come back over this long: with a payment's word, and with any other.
 const RESUME_SPREADS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_millis(1500));
 /// Backoffs are given for the usual turnaround. A longer one stretches them by this at most.
@@ -83,10 +82,8 @@ impl Rank {
             Self::Answer | Self::First => Duration::from_millis(60) * (1 + u32::from(busy.min(24)) / 4),
             // Longer than a certificate, so that those who could not decode the last one do not all find its end together.
             Self::Call => Duration::from_millis(400),
-            // A room carries most while it is sensed some 20 times a second. At 250 ms a rush halved its throughput.
-            Self::Offer | Self::NarrowOffer => doubled(800, 6),
             Self::Corner => doubled(360, 2),
-            Self::Rest | Self::Question | Self::Reminder | Self::Text => doubled(120, 6),
+            _ => doubled(120, 6),
         }
     }
 
@@ -118,6 +115,7 @@ pub struct Access {
     /// The channel is left to the relays until then.
     pub reserved_until: Time,
     pub turnstile: Turnstile,
+    pub persistence: Persistence,
     /// Clear answers in a row for a text, and how often in a row one has been turned away.
     clears: u8,
     text_refusals: u8,
@@ -125,8 +123,6 @@ pub struct Access {
     pub crowd_heard: Option<Time>,
     /// Busy answers in a row.
     busy: u8,
-    /// When an offer last found the channel clear, and after how many of those.
-    offered: Option<(Time, u8)>,
     not_before: Time,
     awaits_gap: bool,
     /// `not_before` is the start of a slot. A timer that fires a little after it must not wait for the next.
@@ -143,8 +139,6 @@ impl Access {
     const CAREFUL_LOAD: f32 = 0.2;
     /// How long a careful handset waits for a frame to follow.
     const FRAME_WAIT: Duration = Duration::from_millis(700);
-    /// So that a repeated offer is not stale before it first senses.
-    const REPEAT_DOUBLINGS_MAX: u8 = 4;
     /// A payer who has missed a certificate cannot pay again until a question is answered.
     const QUESTION_TRIES: u8 = 8;
     const REMINDER_TRIES: u8 = 3;
@@ -253,10 +247,16 @@ impl Access {
 
     pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) {
         match (answer, self.sensing.take()) {
-            (_, Some((tuning, Rank::NarrowOffer))) => match self.turnstile.handle_answer(core, now, answer) {
-                Some(next_look) => self.not_before = next_look,
-                None => self.clear = Some((tuning, now)),
-            },
+            (_, Some((tuning, rank @ (Rank::Offer | Rank::NarrowOffer)))) => {
+                let next_look = match rank {
+                    Rank::Offer => self.persistence.handle_answer(core, now, answer),
+                    _ => self.turnstile.handle_answer(core, now, answer),
+                };
+                match next_look {
+                    Some(next_look) => self.not_before = next_look,
+                    None => self.clear = Some((tuning, now)),
+                }
+            }
             (Answer::Clear, Some((_, rank))) if self.clears + 1 < rank.clears() => {
                 self.clears += 1;
                 self.not_before = now
@@ -276,10 +276,7 @@ impl Access {
                 // A text that is too old to be held back would otherwise sense again without a pause.
                 self.not_before = now + Rank::Text.draw_backoff(core, 0, Sf7);
             }
-            (Answer::Clear, Some((tuning, rank))) => {
-                if rank == Rank::Offer {
-                    self.offered = Some((now, self.busy));
-                }
+            (Answer::Clear, Some((tuning, _))) => {
                 (self.clear, self.busy, self.clears) = (Some((tuning, now)), 0, 0)
             }
             (Answer::Busy, Some((tuning, rank))) => {
@@ -301,15 +298,6 @@ impl Access {
             Rank::Question => self.busy >= Self::QUESTION_TRIES,
             Rank::Reminder => self.busy >= Self::REMINDER_TRIES,
             _ => false,
-        }
-    }
-
-    /// An offer that went unanswered has most likely collided, so its repeat backs off from where it left off.
-    pub fn prepare_offer(&mut self, core: &mut Core, now: Time) {
-        if let Some((_, busy)) = self.offered.filter(|&(at, _)| now.since(at) < OFFER_MEMORY) {
-            self.not_before =
-                now + core.jitter(Rank::Offer.backoff(busy.min(Self::REPEAT_DOUBLINGS_MAX) + 1));
-            self.busy = busy.saturating_add(2);
         }
     }
 

@@ -174,8 +174,8 @@ impl Room {
             (self.duty, self.addenda) = (Duty::Away, Vec::new());
         } else if self.tray.is_empty() {
             self.duty = Duty::Offering(offers.paused(turn));
-        } else if self.is_reluctant && turn.now < self.plan.leaves_at + RELUCTANCE * offers.rivals.min(1) {
-            // It goes back to its customers meanwhile. While others are offering too, one of them will be the aggregator.
+        } else if self.is_reluctant && turn.now < self.plan.leaves_at {
+            // It goes back to its customers meanwhile.
             let offers = offers.paused(turn);
             let (rivals, due) = (offers.rivals.min(1), offers.due + LOOK_AGAIN);
             self.duty = Duty::Outside(Offers { made: 1, rivals, due, ..offers });
@@ -270,7 +270,6 @@ impl Offers {
     }
 
     fn paused(self, turn: &mut Turn) -> Self {
-        let longest = (WAIT_PER_RIVAL * (1 + self.rivals * self.made)).min(PAUSE_MAX);
-        Self { made_at: None, due: turn.now + longest.mul_f32(turn.dice.random()), ..self }
+        Self { made_at: None, due: turn.now + PAUSE.mul_f32(turn.dice.random()), ..self }
     }
 }

@@ -1,0 +1,52 @@
+//! Adaptive p-persistent carrier sense, for the offers that a rush brings to one channel. `journal/offers.md` has the trials.
+//!
+//! A channel carries most while it is busy for about two thirds of the time, however many wait for it. So each waiting handset
+//! samples it, and steers its own contention window towards that. An older offer aims at a busier channel, so the young give
+//! way to it. Exponential backoff does the reverse, and leaves the channel idle while a backlog sleeps.
+
+use harrow_base::radio::Answer;
+use harrow_base::{Duration, Time};
+use rand::Rng;
+
+use crate::hop::Core;
+
+/// The mean time between two samples,
+const LOOK_GAP: Duration = Duration::from_millis(100);
+/// and for a handset that listens elsewhere, where each costs it the frame that it is hearing.
+const VISITORS_LOOK_GAP: Duration = Duration::from_millis(700);
+/// The share of busy samples that a new offer aims at, and an old one. It is halfway at this age.
+const AIMS: (f32, f32) = (0.58, 0.78);
+const HALF_AGE: Duration = Duration::from_secs(8);
+/// Of the window's logarithm, for each sample.
+const GAIN: f32 = 0.5;
+const WINDOW_MAX: Duration = Duration::from_secs(60);
+/// An offer that follows another within this is a repeat, and keeps that one's age and window.
+const MEMORY: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct Persistence {
+    /// The mean time between two attempts.
+    window: Duration,
+    first_look: Time,
+    last_look: Option<Time>,
+    /// Whether it listens on the common channel until its offer has gone.
+    pub is_visiting: bool,
+}
+
+impl Persistence {
+    /// When to look again, unless the offer may go now.
+    pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) -> Option<Time> {
+        if self.last_look.replace(now).is_none_or(|at| now.since(at) > MEMORY) {
+            (self.window, self.first_look) = (2 * LOOK_GAP, now);
+        }
+        let gap = if self.is_visiting { VISITORS_LOOK_GAP } else { LOOK_GAP };
+        if answer == Answer::Clear && self.window.mul_f32(core.dice.random()) < gap {
+            return None;
+        }
+        let age = now.since(self.first_look);
+        let aim = AIMS.0 + (AIMS.1 - AIMS.0) * age.div_duration_f32(age + HALF_AGE);
+        let excess = f32::from(answer != Answer::Clear) - aim;
+        self.window = self.window.mul_f32(libm::expf(GAIN * excess)).clamp(LOOK_GAP, WINDOW_MAX);
+        Some(now + core.jitter(gap * 2))
+    }
+}
