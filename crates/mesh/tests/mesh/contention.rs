@@ -1,5 +1,6 @@
 //! A crowd that takes turns on one channel.
 
+use harrow_base::Duration;
 use harrow_base::radio::{Band, Purpose};
 use harrow_charter::Urgency::Payment;
 use harrow_charter::{Address, Class, Parcel, WardId};
@@ -55,4 +56,20 @@ fn offers_pass_the_turnstile_while_certificates_fill_a_third_of_the_channel() {
     };
     let prompt = PAYERS.enumerate().filter(is_prompt).count();
     assert!(prompt >= 18, "{prompt} of 20");
+}
+
+/// Six come in a second, and back to back the channel would carry seven.
+#[test]
+fn a_backlog_of_offers_drains_within_seconds_and_most_are_heard() {
+    let (mut valley, payers) = (square(8), PAYERS.end..PAYERS.end + 60);
+    for payer in payers.clone() {
+        valley.with(payer, |mesh, now| mesh.enter_room(now, Some(ROOM), false));
+        valley.send(payer, Address::Room(ROOM), Payment, &[payer as u8; 55]);
+        valley.run_for(Duration::from_millis(160));
+    }
+    valley.run(10);
+    let has_spoken = |payer| valley.frames.iter().any(|(_, node, it)| *node == payer && it.bytes.len() > 55);
+    assert!(payers.clone().all(has_spoken));
+    let heard = payers.filter(|&payer| valley.has(PAYERS.start, &[payer as u8; 55])).count();
+    assert!(heard >= 30, "{heard}");
 }

@@ -50,3 +50,17 @@ fn in_the_ebb_texts_have_half_of_the_reserve_and_batches_are_not_slowed_for_it()
     let (full, ebbing) = (play(false), play(true));
     assert!(ebbing > 3 * full, "{full}, {ebbing}");
 }
+
+#[test]
+fn a_dear_opening_is_reported_while_the_savings_are_still_there() {
+    let reserve_after_ten_minutes = |frame_ms| {
+        let mut shares = Shares::new(&ATLAS, Start::Founding, NOON);
+        for now in (0..30).map(|step| NOON + MINUTE / 3 * step) {
+            shares.hear_full_batch(now);
+            shares.spend(now, Duration::from_millis(frame_ms), Duration::ZERO);
+        }
+        assert!(shares.allowance(NOON + MINUTE * 10, false).of(Payment) > Duration::from_secs(10));
+        shares.reserve(NOON + MINUTE * 10).as_secs()
+    };
+    assert_eq!([120, 220].map(reserve_after_ten_minutes), [14, 6]);
+}

@@ -172,14 +172,12 @@ fn a_stall_that_is_short_of_airtime_reads_once_and_answers_later_questions_toget
 #[test]
 fn batches_save_airtime_for_a_rush_only_until_the_market_ebbs() {
     let [full, ebbing] = [false, true].map(|is_ebbing| {
-        let mut exchange = market(0.0);
-        (exchange.reserve, exchange.is_market_ebbing) = (Duration::from_secs(7), is_ebbing);
-        let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT, DAN].repeat(6), 30);
-        exchange.wait_s(300);
-        assert!(are_completed(&exchange, &requests));
-        exchange.said.iter().filter(|(.., message)| matches!(message, Message::Submit { .. })).count()
+        departure_after(|exchange| {
+            exchange.is_market_ebbing = is_ebbing;
+            cry_spare(exchange, 7);
+        })
     });
-    assert!(ebbing > full, "{full} batches against {ebbing}");
+    assert!(ebbing * 3 / 2 < full, "{full:?} against {ebbing:?}");
 }
 
 /// Ann's batch is lost three times. How long she then waits before sending it again.
@@ -259,8 +257,22 @@ fn nearly_dry_relays_slow_only_the_ward_whose_batch_met_them() {
     let usual = after(VENDOR, 14);
     assert_eq!(after(VENDOR, 0).as_secs(), usual.as_secs());
     let waits = [9, 6, 0].map(|in_hand_s| after(BEN, in_hand_s).as_secs());
-    assert!(usual.as_secs() < waits[0] && waits.is_sorted_by(|a, b| a * 5 / 4 < *b), "{usual:?}, {waits:?}");
+    assert!(usual.as_secs() < waits[0] && waits.is_sorted_by(|a, b| a * 6 / 5 < *b), "{usual:?}, {waits:?}");
     assert!(waits[0] < 50 && waits[1] < 65 && (3 * waits[0]..200).contains(&waits[2]), "{waits:?}");
+}
+
+#[test]
+fn one_low_reading_lengthens_the_interval_less_than_several() {
+    let after = |readings_s: [u64; 3]| {
+        departure_after(|exchange| {
+            for in_hand_s in readings_s {
+                cry_spare(exchange, in_hand_s);
+                exchange.wait_s(20);
+            }
+        })
+    };
+    let [once, always] = [[14, 14, 6], [6, 6, 6]].map(after);
+    assert!(once * 5 / 4 < always, "{once:?}, {always:?}");
 }
 
 /// A certificate of Ann's ward is called out, with word that a relay on its way had so much airtime in hand.
@@ -292,7 +304,7 @@ fn airtime_that_a_rush_has_spent_lengthens_the_interval_less() {
             (0..full_batches).for_each(|more| announce(exchange, VENDOR, 30 + more));
             exchange.wait_s(900);
             announce(exchange, VENDOR, 8);
-            cry_spare(exchange, 5);
+            cry_spare(exchange, 7);
         })
     };
     assert!(after(12) * 3 / 2 < after(1) && after(1) < Duration::from_secs(80));
