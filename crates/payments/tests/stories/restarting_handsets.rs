@@ -808,6 +808,8 @@ fn tills_whose_days_end_together_share_a_batch_for_their_voids() {
         exchange.pay(ANN, till, 1);
         exchange.wait_s(1200);
     }
+    // By then each has claimed.
+    exchange.wait_s(3600);
     exchange.said.clear();
     tills.iter().for_each(|&till| exchange.with_wallet(till, |wallet, turn| wallet.end_day(turn, till)));
     exchange.wait_s(300);
