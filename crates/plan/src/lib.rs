@@ -5,7 +5,7 @@
 //! `demand` finds the hour, `valley` holds the survey and wards, `streams` turns the demand into
 //! bytes between places, and `flow` routes them. `losses` and `siting` ask what one relay fewer or
 //! one more would change. `forecast` gives the model's verdict, and `trial` a run's, of the scenario and of a `burst`.
-//! `roofline` holds a run against the least that any routing could spend.
+//! `room` plays it with more trade. `roofline` holds a run against the least that any routing could spend.
 
 mod burst;
 mod demand;
@@ -15,6 +15,7 @@ mod losses;
 mod reach;
 mod report;
 mod roofline;
+mod room;
 mod siting;
 mod streams;
 mod trial;
@@ -28,6 +29,7 @@ use demand::Demand;
 pub use losses::Loss;
 pub use reach::{HILLS_DB, Reach, refuse};
 pub use roofline::Roofline;
+pub use room::{Load, Room};
 pub use siting::Siting;
 use valley::Valley;
 
@@ -53,6 +55,8 @@ pub struct Plan {
     pub losses: Vec<Loss>,
     /// Where one more relay would help, the best first.
     pub sitings: Vec<Siting>,
+    /// Only once it has been [measured](Room::measure).
+    pub room: Option<Room>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -120,6 +124,7 @@ impl Plan {
             faint: reach.faint().iter().map(|&site| valley.survey.site(site).name.clone()).collect(),
             losses: losses::find(&valley),
             sitings,
+            room: None,
         })
     }
 }

@@ -67,6 +67,6 @@ impl Display for Plan {
                 siting.peak_load * 100.0
             )?;
         }
-        Ok(())
+        self.room.iter().try_for_each(|room| write!(out, "\n{room}"))
     }
 }

@@ -1,6 +1,7 @@
 //! Confirms the model's pass by a run. The model leaves out restarts, retries and collisions, and each can jam a valley.
 
 use harrow_scenario::Scenario;
+use harrow_scenario::figures::Waits;
 use harrow_scenario::verdict::{Outlook, Verdict};
 
 /// The outlook that `harrow sim` would give.
@@ -28,4 +29,25 @@ pub fn verdict(_: &Scenario) -> Verdict {
         headline: "This plan may work, but has not been simulated.",
         reasons: vec!["The program for relays and handsets has no simulator. Use the full one.".into()],
     }
+}
+
+/// The payments' waits, in a run that is stopped soon after the last is keyed in. A day that has jammed would take hours more.
+#[cfg(feature = "simulator")]
+pub fn payments(scenario: &Scenario) -> Option<Waits> {
+    use harrow_node::Request;
+    use harrow_scenario::{Action, Figures};
+
+    /// Longer than any aim.
+    const AFTERMATH: harrow_base::Duration = harrow_base::Duration::from_secs(1800);
+
+    let last =
+        scenario.events.iter().rfind(|it| matches!(it.action, Action::Request(_, Request::Pay(..))))?;
+    let mut simulation = harrow_sim::Simulation::new(scenario, Default::default(), ());
+    while simulation.now() < last.at + AFTERMATH && simulation.advance() {}
+    Some(Figures::of(scenario, &simulation.take_stock().record).payments)
+}
+
+#[cfg(not(feature = "simulator"))]
+pub fn payments(_: &Scenario) -> Option<Waits> {
+    None
 }

@@ -243,6 +243,21 @@ fn a_plan_that_the_model_passes_and_that_jams_is_not_passed() {
     assert_ne!(Plan::make(&draft).unwrap().verdict.outlook, Outlook::Copes);
 }
 
+#[cfg(feature = "simulator")]
+#[test]
+fn a_valley_is_played_with_more_payments_until_they_wait_too_long() {
+    use harrow_plan::Room;
+
+    let roomy = Room::measure(&shopping(4)).unwrap().unwrap();
+    assert_eq!(Vec::from_iter(roomy.runs.iter().map(|it| it.payments)), [4, 8, 16]);
+    assert!(roomy.to_string().contains("at least 4 times") && roomy.with_relay.is_none(), "{roomy}");
+
+    let full = Room::measure(&shopping(300)).unwrap().unwrap();
+    assert!(full.factor() < Some(4) && !full.runs.last().unwrap().copes, "{full}");
+    assert!(full.to_string().contains("With one more relay at"), "{full}");
+    assert!(Room::measure(&two_towns()).unwrap().is_none());
+}
+
 /// Five relays are in the west, one on the pass, and one beyond it.
 #[test]
 fn a_relay_whose_loss_leaves_a_bare_quorum_is_a_weak_point() {

@@ -100,6 +100,10 @@ impl fmt::Display for Verdict {
     }
 }
 
+pub fn payments_meet_aims(waits: &Waits) -> bool {
+    AIMS.iter().all(|&(trade, percent, aim_s)| trade != Trade::Payments || waits.percentile(percent) <= aim_s)
+}
+
 /// A wait in the largest unit of which it has two or more.
 pub fn in_words(seconds: f64) -> String {
     match seconds {

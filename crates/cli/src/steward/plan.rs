@@ -2,9 +2,10 @@ use std::num::NonZeroU8;
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use harrow_plan::Plan;
+use harrow_plan::{Plan, Room};
+use harrow_scenario::verdict::Outlook;
 
-/// Find the bottleneck, the relays that nobody can do without, and where one more would help most
+/// Find the bottleneck, the relays that nobody can do without, how far the trade can grow, and where one more would help most
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder of a scenario, or of an exchange as `harrow found` keeps it
@@ -15,6 +16,10 @@ pub struct Args {
     /// How many relays to add, each where it helps most once those before it stand
     #[arg(long, value_name = "N", default_value = "1", requires = "add_relay")]
     relays: NonZeroU8,
+    // A plan that can work is small, and has this measured unasked. journal/planning.md has the times.
+    /// Play the day with more payments even if the plan is tight. With thousands of members that takes an hour
+    #[arg(long)]
+    room: bool,
     /// Print the plan as JSON
     #[arg(long)]
     json: bool,
@@ -22,7 +27,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut draft = harrow_founding::read_draft(&args.scenario)?;
-    let plan = Plan::make(&draft)?;
+    let mut plan = Plan::make(&draft)?;
+    if args.room || plan.verdict.outlook == Outlook::Copes {
+        plan.room = Room::measure(&draft)?;
+    }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&plan)?);
     } else {

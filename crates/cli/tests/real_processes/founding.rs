@@ -118,6 +118,7 @@ fn a_burst_from_one_village_is_gathered_and_the_plan_passes() {
         plan.starts_with("This plan can work") && plan.contains("50 payments were made from home"),
         "{plan}"
     );
+    assert!(plan.contains("Room to grow"), "{plan}");
 }
 
 /// Seven relays cope with a market of 40 members. At home these are out of each other's earshot, and so share few batches.
