@@ -70,6 +70,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [long-batches.md](long-batches.md) | A batch of several frames travels as erasure-coded parts | Yes |
 | [round-trip.md](round-trip.md) | Where a batch's round trip goes, and what shortened it | Yes |
 | [one-controller.md](one-controller.md) | One curve sets the batch interval, and a payer signs at once | Yes |
+| [away-from-market.md](away-from-market.md) | Neighbours gather longer and show a batch once, and a ward shows a chain of wages | Yes. Dues are not mended |
 | [evidence.md](evidence.md) | What proving takings costs, and what did not make it cheaper | Yes |
 | [receipts.md](receipts.md) | A rush's receipts, and certificates after the close | Yes |
 

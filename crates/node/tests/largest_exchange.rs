@@ -231,6 +231,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Sign { ward, draft: Draft::Reissue(certificate.clone()), route },
         Message::Show { record: Record::Certificate(certificate) },
         Message::Receipt { tag },
+        Message::PassOn { paid: vec![Paid { payer, tag }] },
+        Message::Deliver { payer, seq },
         Message::Receipts { paid: vec![Paid { payer, tag }] },
         Message::Open { opening },
         Message::Inquiry { opening, asker, trip, reports: Some(reports.clone()) },

@@ -106,7 +106,11 @@ impl Deliveries {
 
     /// Whether every payee holds their certificate, though some may lack the link.
     pub fn are_receipted(&self) -> bool {
-        self.values().all(|delivery| delivery.owed_link().is_some())
+        self.unreceipted() == 0
+    }
+
+    pub fn unreceipted(&self) -> usize {
+        self.values().filter(|delivery| delivery.owed_link().is_none()).count()
     }
 }
 

@@ -22,9 +22,10 @@ impl Message {
             Self::Cry { .. }
             | Self::CryPart { .. }
             | Self::Show { .. }
+            | Self::Deliver { .. }
             | Self::Signed { .. }
             | Self::History { .. } => Class::Certificate,
-            Self::Receipt { .. } | Self::Receipts { .. } => Class::Ack,
+            Self::Receipt { .. } | Self::Receipts { .. } | Self::PassOn { .. } => Class::Ack,
             Self::Link { .. }
             | Self::Spoiled { .. }
             | Self::WantParts { .. }

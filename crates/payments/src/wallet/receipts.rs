@@ -129,18 +129,28 @@ impl Receipts {
     pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &AgreementKey, links: &Links) {
         let (now, charter) = (turn.now, turn.charter);
         let tag = |order: &Counted| order.receipt(links.memo_of(order), secret, charter);
-        let say = |turn: &mut Turn, to, orders: &[Counted]| {
-            let paid = orders.iter().map(|order| Paid { payer: order.payer, tag: tag(order) }).collect();
-            turn.send(to, Urgency::Payment, &Message::Receipts { paid });
+        let list = |orders: &[Counted]| {
+            Vec::from_iter(orders.iter().map(|order| Paid { payer: order.payer, tag: tag(order) }))
         };
-        for ((order, to), it) in self.addressed.iter_mut().filter(|(_, it)| !it.is_sent) {
+        let say = |turn: &mut Turn, to, orders: &[Counted]| {
+            turn.send(to, Urgency::Payment, &Message::Receipts { paid: list(orders) });
+        };
+        let mut unsent = BTreeMap::<_, Vec<_>>::new();
+        for (&(order, to), it) in self.addressed.iter_mut().filter(|(_, it)| !it.is_sent) {
             let payee = order.payment().map_or(order.payer, |(payee, _)| payee);
             // From a market a text may wait for the close.
             let is_late = it.is_late && !turn.carrier.is_in_crowd();
             let urgency =
-                if is_late { Urgency::Text } else { urgency_of_answer(turn, order.payer, payee, *to) };
-            turn.send(*to, urgency, &Message::Receipt { tag: tag(order) });
+                if is_late { Urgency::Text } else { urgency_of_answer(turn, order.payer, payee, to) };
+            unsent.entry((to, urgency)).or_default().push(order);
             it.is_sent = true;
+        }
+        for ((to, urgency), orders) in unsent {
+            if orders.iter().all(|it| it.payer == orders[0].payer) {
+                orders.iter().for_each(|it| turn.send(to, urgency, &Message::Receipt { tag: tag(it) }));
+            } else {
+                turn.send(to, urgency, &Message::PassOn { paid: list(&orders) });
+            }
         }
         for ((_, room, repeats), orders) in self.readings.extract_if(.., |(at, ..), _| *at <= now) {
             if turn.carrier.reserve() >= RESERVE_PER_READING * repeats {

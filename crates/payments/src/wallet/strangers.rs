@@ -71,7 +71,7 @@ impl Wallet {
             kept.append(&mut self.strangers.unverified);
         }
         for (from, certificate) in kept.into_iter().rev() {
-            self.hear_certificate(turn, from, &certificate);
+            self.hear_certificate(turn, from, None, &certificate);
         }
     }
 }

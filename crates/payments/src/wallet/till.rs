@@ -398,6 +398,12 @@ impl Till {
         bustle: &Bustle,
     ) {
         let home = Address::Handset(turn.charter.member(order.payer).handset);
+        let is_payer = |from: Address| {
+            let is_theirs = |it: &Order| {
+                it.pays(self.member) && Some(turn.charter.member(it.payer).handset) == from.handset()
+            };
+            heard.certificate.batch.orders.iter().any(is_theirs)
+        };
         // Its payer has given up on the reading.
         let is_late = self.unseen.note_arrival((order.payer, order.seq))
             || is_new
@@ -413,6 +419,10 @@ impl Till {
             // Nobody can tell where a guest is until it shows the certificate itself. And one payer that lacks
             // its receipt must not set all the payees of its batch sending theirs again.
             _ if order.is_from_guest() || !is_new => {}
+            // One payer has shown it for all who gathered with them.
+            from if is_payer(from) && !turn.carrier.is_in_crowd() => {
+                self.receipts.send(turn.now, order, from)
+            }
             from if from == Address::Nearby || bustle.is_called_out(turn, heard.certificate) => {
                 self.receipts.read_out(turn, order, &heard.certificate.batch, place, bustle.is_peak(turn.now))
             }

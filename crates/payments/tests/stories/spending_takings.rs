@@ -55,7 +55,11 @@ fn a_checked_balance_counts_all_of_a_payment_that_has_not_arrived_or_none_of_it(
         exchange.wait_s(320);
     }
 
-    exchange.lose(move |from, to, it| to == handset(VENDOR) && (from == handset(ANN) || shows_voucher(it)));
+    // Cat does not hear Ann's batch leave, and so waits for no company.
+    exchange.lose(move |from, to, it| {
+        to == handset(VENDOR) && (from == handset(ANN) || shows_voucher(it))
+            || matches!(it, Message::Departed { .. })
+    });
     exchange.pay(ANN, VENDOR, 250);
     exchange.wait_s(1);
     exchange.switch_off(handset(ANN));

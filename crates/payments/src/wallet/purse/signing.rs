@@ -4,7 +4,7 @@ use harrow_base::Duration;
 use harrow_ledger::wallet::{Keyed, Verdict};
 
 use super::Purse;
-use crate::papers::{Deed, Reason, SaleLink};
+use crate::papers::{Deed, PaidFor, Reason, SaleLink};
 use crate::turn::Turn;
 use crate::wallet::attempt::Attempt;
 use crate::wallet::bustle::Bustle;
@@ -123,7 +123,9 @@ impl Purse {
     /// Has the next request signed, or sends for what it waits for. Says whether it was signed.
     fn sign_request(&mut self, turn: &mut Turn) -> bool {
         let Some((request, keyed)) = self.payer.next_to_sign() else { return false };
-        let (place, memo, takings) = (keyed.place, keyed.purchase.memo(), self.till.bounds());
+        // Only a till waits for a link. A bare note follows the certificate.
+        let memo = keyed.purchase.memo().filter(|it| it.paid_for != PaidFor::Anything);
+        let (place, takings) = (keyed.place, self.till.bounds());
         match self.payer.verdict(keyed, takings, turn.charter) {
             Verdict::Pay { from_takings }
                 if !self.evidence.prove_in_turn(turn, &mut self.till, self.ward, from_takings) =>

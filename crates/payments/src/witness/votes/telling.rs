@@ -5,11 +5,12 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, HandsetId, Urgency};
+use harrow_charter::{Address, HandsetId, MemberId, Urgency};
 
 use super::Votes;
 use crate::message::Message;
 use crate::papers::{Certificate, Order, Record, RecordKey};
+use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::witness::replica::Replica;
 use rand::seq::IndexedRandom;
@@ -42,6 +43,18 @@ impl Told {
 }
 
 impl Votes {
+    /// Shows a chain to its payees, which saves the payer's handset a frame for each.
+    pub fn deliver(&mut self, turn: &mut Turn, me: &Replica, from: Address, payer: MemberId, seq: Seq) {
+        let (books, charter) = (me.core.books(), turn.charter);
+        let is_payer = from.handset() == Some(charter.member(payer).handset);
+        let Some(key) = books.settling(payer, seq).next().filter(|_| is_payer) else { return };
+        let Some(Record::Certificate(certificate)) = books.record(&key) else { return };
+        let chain = certificate.backed().filter(|(_, it)| it.payer == payer && it.seq >= seq);
+        for (payee, _) in chain.filter_map(|(_, it)| it.payment()) {
+            self.tell(turn, me, Address::Handset(charter.member(payee).handset), [key]);
+        }
+    }
+
     pub fn tell(
         &mut self,
         turn: &mut Turn,

@@ -1,0 +1,63 @@
+# Wages, bursts and dues
+
+**Problem.** Away from a market, many payments at once took from 20 minutes to never. The days `wages`, `burst` and `dues` now play those loads.
+
+All runs have stand-in signatures. A figure for `wages` or `burst` is the geometric mean of twelve runs, valleys 1 to 6 with seeds 1 and 2. Those are the runs that the design was chosen on.
+
+## What a lone payment costs
+
+Relays' seconds for each batch of about 1.3 orders, by message, in `burst` (valley 2, ten minutes) and `dues` (valley 1, the first 20).
+
+| | 7 relays | 70 relays | the least |
+|---|--:|--:|--:|
+| The batch, to its ward and round it | 0.29 | 0.35 | 0.13: one call |
+| Votes | 0.63 | 0.52 | 0.49: four steps |
+| The aggregate vote's way back | 0.60 | 0.45 | 0.12: one hop |
+| Asking peers for what was missed | 0.11 | 0.07 | 0 |
+| The certificate, to its payee | 0.20 | over 0.97 | 0.12 a hop |
+| Link and receipt | 0.11 | over 0.23 | 0.05 a hop |
+| Hop acks, the texts' included | 0.21 | 0.62 | 0 |
+| All | 2.2 | over 3.2 | 0.9 with one hop |
+
+No evidence was needed, since all paid from credit. Seven relays have about 100 s to give in five minutes. So fifty lone payments are just past the knee, and halving the batches is enough.
+
+## Wages
+
+The journal had blamed chains of four. But all 30 were signed within about a minute. The payer's handset, with 14 s saved, then spent 22 s: 10.6 on showings, 3.9 on calling out
+certificates that few in earshot wanted, 3.0 on notes, 2.9 on acks and 2.1 on the batches.
+
+| | p50 | the last wage | relay ms each |
+|---|--:|--:|--:|
+| Before | 345 s | 1,516 s | 1,624 |
+| The ward shows a chain, nothing is called out, and a note is not sent ahead (valleys 1 to 3 only) | 53 s | 253 s | 2,000 |
+| And notes wait, and the payer gives the ward longer before it shows a payee itself | 39 s | 148 s | 1,928 |
+
+Seven runs of twelve end within two minutes, and the worst took 873 s. There the payer's link is faint, and the mesh sends one batch seven times at SF9.
+
+**Chains of thirty were priced, and not built.** They would save the payer six frames of eight. But each payee would then be shown 330 bytes for 100, and showings are already over half of the relays' cost.
+Four is also in the certificate's format, in a witness's pledges and in the bound on bypasses.
+
+## Bursts
+
+| each row adds to the one before | p50 | p90 | the last of 50 | relay ms each | orders in a batch |
+|---|--:|--:|--:|--:|--:|
+| Before | 34 s | 204 s | 600 s | 1,839 | 1.42 |
+| One showing and one answer for a batch | 32 s | 225 s | 470 s | 1,781 | 1.41 |
+| An interval of 75 s outside a square, and one that grows with strain | 30 s | 89 s | 225 s | 1,399 | 1.69 |
+| Company counts from the first neighbour, and not by its square | 38 s | 83 s | 127 s | 1,184 | 1.93 |
+| Strain is left out again | 38 s | 74 s | 110 s | 1,180 | 1.93 |
+
+The worst of the twelve went from 2,248 s to 137. **The price** is that a payer who has just overheard a neighbour's batch leave waits up to 50 s for others.
+With no wait after a single neighbour, the last of 50 took 218 s.
+
+**Merging batches at a witness was priced, and not built.** It saves the votes, 0.6 s of 2.2. Each aggregator would then need the whole certificate in place of an aggregate vote, which costs that again.
+
+## Dues are not mended
+
+Of 3,999 payments in two hours, 925 had reached the treasurer two hours after the last. A spot has a payer every three minutes, so batches stay at three or four orders.
+The 1,000 vote collections take the wards' airtime, and the showings starve behind them on the way to the one payee.
+
+Holding fresh payments in a jam for their spot's time slot, and their questions too, brought 1,916. It also held any payment by name for 40 minutes after a market, and so was taken out.
+The first lone batches had filled the queues before there was word of a jam, and 4,000 notes took 700 s of the relays' time.
+
+The aim needs about ten orders in each showing. No spot has that many in 15 minutes, so the ward would have to merge them, and show a busy payee one certificate for all. [Dues](../docs/monthly.md) are spread over a month's nights instead.
