@@ -31,7 +31,7 @@ pub struct Load {
 }
 
 impl Room {
-    /// `None` if the scenario has no payments, or the program no simulator.
+    /// `None` if the scenario has no payment that can be made, or the program no simulator.
     pub fn measure(draft: &Draft) -> Result<Option<Self>, ScenarioError> {
         let mut room = Self { runs: Vec::new(), with_relay: None };
         for factor in FACTORS {
@@ -57,7 +57,7 @@ impl Room {
 
 impl Load {
     fn play(draft: &Draft, factor: u8) -> Result<Option<Self>, ScenarioError> {
-        Ok(trial::payments(&Scenario::found(draft)?).map(|waits| Self {
+        Ok(trial::payments(&Scenario::found(draft)?).filter(|waits| waits.count() > 0).map(|waits| Self {
             factor,
             payments: waits.count(),
             p50_s: waits.percentile(50),

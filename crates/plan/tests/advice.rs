@@ -248,14 +248,20 @@ fn a_plan_that_the_model_passes_and_that_jams_is_not_passed() {
 fn a_valley_is_played_with_more_payments_until_they_wait_too_long() {
     use harrow_plan::Room;
 
-    let roomy = Room::measure(&shopping(4)).unwrap().unwrap();
+    let measure = |payments| {
+        let mut draft = shopping(payments);
+        draft.members.iter_mut().for_each(|it| it.credit_limit = 10_000);
+        Room::measure(&draft).unwrap().unwrap()
+    };
+    let roomy = measure(4);
     assert_eq!(Vec::from_iter(roomy.runs.iter().map(|it| it.payments)), [4, 8, 16]);
     assert!(roomy.to_string().contains("at least 4 times") && roomy.with_relay.is_none(), "{roomy}");
 
-    let full = Room::measure(&shopping(300)).unwrap().unwrap();
+    let full = measure(100);
     assert!(full.factor() < Some(4) && !full.runs.last().unwrap().copes, "{full}");
     assert!(full.to_string().contains("With one more relay at"), "{full}");
-    assert!(Room::measure(&two_towns()).unwrap().is_none());
+    // With no credit, every payment is refused.
+    assert!(Room::measure(&shopping(4)).unwrap().is_none());
 }
 
 /// Five relays are in the west, one on the pass, and one beyond it.
