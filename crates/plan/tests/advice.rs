@@ -250,11 +250,13 @@ fn a_valley_is_played_with_more_payments_until_they_wait_too_long() {
 
     let measure = |payments| {
         let mut draft = shopping(payments);
+        // Eve stays at home, so each payment crosses the pass.
+        draft.events.remove(0);
         draft.members.iter_mut().for_each(|it| it.credit_limit = 10_000);
         Room::measure(&draft).unwrap().unwrap()
     };
     let roomy = measure(4);
-    assert_eq!(Vec::from_iter(roomy.runs.iter().map(|it| it.payments)), [4, 8, 16]);
+    assert_eq!(Vec::from_iter(roomy.runs.iter().map(|it| it.payments)), [4, 8, 16], "{roomy}");
     assert!(roomy.to_string().contains("at least 4 times") && roomy.with_relay.is_none(), "{roomy}");
 
     let full = measure(100);
