@@ -40,6 +40,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [votes-behind-a-cut.md](votes-behind-a-cut.md) | A ward that is short of five casts no more votes | Yes |
 | [limits.md](limits.md) | Each limit, with an attempt to break its proof | Yes |
 | [marks.md](marks.md) | A mark outside the card lets a node resume | Yes |
+| [may-be-paid.md](may-be-paid.md) | A till needs a stamp only while it is unchecked, and fetches the payments of an old disk's open sales | Yes |
 | [standing-orders.md](standing-orders.md) | A standing order pays a month once, and adds nothing to an order | Yes |
 | [neighbours.md](neighbours.md) | Offers, groups and urgent calls, and what they cost a market |
 | [waking-third-reading.md](waking-third-reading.md) | A third reading of the rule by which a ward wakes | For relays with no mark |

@@ -27,6 +27,20 @@ Hole 3 is no double payment, but the handset cannot know. So an order is paused 
 
 The model has two lives and three months, and 265,503 states. It takes no help from ids or pauses. With two sums and lives told apart, it had not ended after three minutes.
 
+## A mark that leaves out the terms
+
+The watermark took for granted that no disk pays a month before it has begun. A false date breaks that: the watermark then passes the payment, and only its mark can find it. So hole 1 was still open. A sheet had the same hole, and only warned.
+
+| option | why not |
+|---|---|
+| Never let the watermark pass another disk's payment to the payee | A recovered member would be asked every month, for ever |
+| Pay only if the handset's own clock agrees | Many have none, and both can be wrong |
+| Try the mark with each old order's own sum | It needs the whole history on the disk first, and misses a note in other capitals |
+| **Leave the sum and the note out of the mark, where the id says what the payment is for** | Chosen. The witnesses' search finds it as it is, and nothing is added on the air |
+
+An order with the mark and another sum holds the request. To adopt it would show as done a sum that the member had not asked for.
+The model has a second search, in which the date goes back once and each life has its own sum. It takes it that the witnesses show every order. A month that was paid early, and is over 1,000 orders back, is still passed once the member has confirmed an earlier one.
+
 ## What else was decided
 
 - **The calendar is the daemon's.** The ledger gets a month's number and whether its hour has come. A pocket handset has no standing orders yet.
