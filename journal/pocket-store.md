@@ -25,6 +25,7 @@ What the tests found:
 | Spoil every seventh byte | A flipped bit in the blank end of the last sector was taken for damage | Damage needs both copies to have been begun |
 | Spoil both copies | With the last sector's headers gone, the store opened as an older one and said nothing | A record's CRC covers its sector's number, so an orphan is recognised |
 | The fuzzer `flash`, after 254,000 lives | Only the next number was tried, and a worn or damaged sector uses one up. So that orphan passed in silence | As many numbers are tried as there are sectors |
+| The same, after 464,000 more | They began after the highest header, which can be that of a checkpoint that was cut | They begin after the chain's newest |
 
 ## What fills it
 

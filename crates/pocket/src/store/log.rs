@@ -65,17 +65,18 @@ impl Log {
         };
 
         let (mut chain, mut health, mut end) = (Vec::new(), Health::Sound, None);
+        let mut next = headers.values().rev().find(|it| !it.1.is_checkpoint).copied();
+        let newest = next.map_or(0, |it| it.1.number);
         // The newest sector is missed by no other. Its records still say which number it had, and each sector
         // that was worn or damaged before it may have used one up.
         for sector in unreadable {
             let mut bytes = vec![0; HALF - HEADER_BYTES];
             log.flash.read(sector * SECTOR_BYTES + HEADER_BYTES, &mut bytes)?;
-            let mut later = (1..=log.uses.len() as u32).filter_map(|step| last.0.checked_add(step));
+            let mut later = (1..=log.uses.len() as u32).filter_map(|step| newest.checked_add(step));
             if let Some(number) = later.find(|&it| Record::parse(&bytes, it).is_some()) {
                 (health, log.last.0) = (Health::Damaged, log.last.0.max(number));
             }
         }
-        let mut next = headers.values().rev().find(|it| !it.1.is_checkpoint).copied();
         while let Some((sector, header, is_frayed)) = next {
             log.put(sector, Use::Chained);
             chain.push((sector, header, end.replace(header.previous_end)));

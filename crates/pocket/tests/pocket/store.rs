@@ -187,3 +187,9 @@ fn the_loss_of_the_newest_sector_is_reported_though_the_one_before_was_worn() {
     }
     assert_eq!(open(&chip).health(), Health::Damaged);
 }
+
+/// Two saves, a checkpoint that is cut, and then both headers of the second save's sector are spoilt.
+#[test]
+fn and_though_a_checkpoint_was_begun_after_it() {
+    crate::ordeal::play(&[0, 32, 0, 233, 233, 233, 215, 215, 208, 40, 40, 43, 237, 32, 0]);
+}
