@@ -43,6 +43,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [may-be-paid.md](may-be-paid.md) | A till needs a stamp only while it is unchecked, and fetches the payments of an old disk's open sales | Yes |
 | [standing-orders.md](standing-orders.md) | A standing order pays a month once, and adds nothing to an order | Yes |
 | [neighbours.md](neighbours.md) | Offers, groups and urgent calls, and what they cost a market |
+| [closures.md](closures.md) | Closing a dead member's account, moving house, and borrowing a handset |
 | [waking-third-reading.md](waking-third-reading.md) | A third reading of the rule by which a ward wakes | For relays with no mark |
 
 ## A market's payments

@@ -31,14 +31,22 @@ struct Row {
 }
 
 impl Row {
-    fn is_live(&self, date: Time, charter: &Charter) -> bool {
-        let author = self.line.slot.author;
-        self.line.is_current(date) && may_post(author, charter) && self.moves == charter.moves(author)
+    fn is_live(&self, (resident, date): (MemberId, Time), charter: &Charter) -> bool {
+        is_wanted(&self.line, (resident, date), charter) && self.moves == charter.moves(self.line.slot.author)
     }
 }
 
-fn may_post(author: MemberId, charter: &Charter) -> bool {
-    charter.is_member(author) && !charter.has_left(author) && !charter.is_frozen(author)
+/// Whether this resident's handset has a use for it at this date.
+fn is_wanted(line: &Line, (resident, date): (MemberId, Time), charter: &Charter) -> bool {
+    let Slot { topic, author, .. } = line.slot;
+    let may_post = charter.is_member(author) && !charter.has_left(author) && !charter.is_frozen(author);
+    line.is_current(date)
+        && may_post
+        && (topic == Topic::Offers || village(author, charter) == village(resident, charter))
+}
+
+fn village(member: MemberId, charter: &Charter) -> &str {
+    &charter.survey.site(charter.handset(charter.member(member).handset).home).village
 }
 
 pub fn bucket_of(Slot { topic, author, number }: Slot) -> usize {
@@ -51,8 +59,8 @@ pub fn bucket_of(Slot { topic, author, number }: Slot) -> usize {
 
 /// A village goes by its first site.
 fn village_of(member: MemberId, charter: &Charter) -> SiteId {
-    let name = &charter.survey.site(charter.handset(charter.member(member).handset).home).village;
-    SiteId::at(charter.survey.sites.iter().position(|it| it.village == *name).expect("the home is one"))
+    let name = village(member, charter);
+    SiteId::at(charter.survey.sites.iter().position(|it| it.village == name).expect("the home is one"))
 }
 
 pub struct Store {
@@ -71,7 +79,9 @@ pub struct View<'a> {
 impl<'a> View<'a> {
     /// Each with its id.
     pub fn bucket(&self, bucket: usize) -> impl Iterator<Item = (Slot, u64)> {
-        let live = self.store.buckets[bucket].iter().filter(|(_, it)| it.is_live(self.date, self.charter));
+        let live = self.store.buckets[bucket]
+            .iter()
+            .filter(|(_, it)| it.is_live((self.store.resident, self.date), self.charter));
         live.map(|(&slot, row)| (slot, row.id))
     }
 
@@ -98,27 +108,26 @@ impl Store {
     }
 
     pub fn get(&self, slot: Slot, date: Time, charter: &Charter) -> Option<&Line> {
-        self.buckets[bucket_of(slot)].get(&slot).filter(|it| it.is_live(date, charter)).map(|it| &it.line)
+        self.buckets[bucket_of(slot)]
+            .get(&slot)
+            .filter(|it| it.is_live((self.resident, date), charter))
+            .map(|it| &it.line)
     }
 
     pub fn live(&self, date: Time, charter: &Charter) -> impl Iterator<Item = &Line> {
         let rows = self.buckets.iter().flat_map(BTreeMap::values);
-        rows.filter(move |it| it.is_live(date, charter)).map(|it| &it.line)
+        rows.filter(move |it| it.is_live((self.resident, date), charter)).map(|it| &it.line)
     }
 
     /// Keeps a line if it is news, and genuine. The signature is checked last, since most that are heard are known.
     pub fn take(&mut self, turn: &mut Turn, line: &Line) -> bool {
         let (Some(date), charter, slot) = (turn.date, turn.charter, line.slot) else { return false };
-        let is_wanted = line.is_current(date)
-            && may_post(slot.author, charter)
-            && (slot.topic == Topic::Offers
-                || village_of(slot.author, charter) == village_of(self.resident, charter));
         let bucket = &mut self.buckets[bucket_of(slot)];
-        let worth = |row: &Row| row.is_live(date, charter).then(|| row.line.rank());
+        let worth = |row: &Row| row.is_live((self.resident, date), charter).then(|| row.line.rank());
         let is_full = bucket.len() >= BUCKET_LINES_MAX;
         let rival =
             bucket.get(&slot).or_else(|| bucket.values().filter(|_| is_full).min_by_key(|it| worth(it)));
-        if !is_wanted
+        if !is_wanted(line, (self.resident, date), charter)
             || rival.and_then(worth) >= Some(line.rank())
             || !line.is_genuine(charter, turn.verifier)
         {

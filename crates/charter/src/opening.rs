@@ -24,15 +24,28 @@ pub struct Listed {
 }
 
 impl Charter {
+    /// The part of a balance that no payment has made: what it was founded with, and what closures have moved.
     pub fn opening_balance(&self, member: MemberId) -> i128 {
+        self.founding_balance(member) + self.closure_postings(member).sum::<i128>()
+    }
+
+    pub fn founding_balance(&self, member: MemberId) -> i128 {
         self.openings.get(member).map_or(0, |it| it.hundredths.into())
     }
 
-    /// Of every member in the directory, and of any other account that has one.
     pub fn opening_balances(&self) -> BTreeMap<MemberId, i128> {
+        let mut balances = self.founding_balances();
+        for (member, sum) in self.closures().flat_map(|(_, it)| it.postings()) {
+            *balances.entry(member).or_default() += sum;
+        }
+        balances
+    }
+
+    /// Of every member in the directory, and of any other account that has one.
+    pub fn founding_balances(&self) -> BTreeMap<MemberId, i128> {
         let others = self.openings.iter().filter(|it| it.1.hundredths != 0).map(|it| it.0);
         let accounts = self.directory().map(|(member, _)| member).chain(others);
-        accounts.map(|member| (member, self.opening_balance(member))).collect()
+        accounts.map(|member| (member, self.founding_balance(member))).collect()
     }
 
     /// The accounts that have the balance of someone who was [listed](Listed), each with that listed name.

@@ -14,7 +14,7 @@ const GROUPS: [(&str, &str); 11] = [
     ("Offers and groups", "offer want offers village withdraw group groups"),
     ("Urgent calls", "wardens call calls close-call"),
     ("Keeping a stall", "sell code cancel-sale till end-day refund receipt verify"),
-    ("Your handset", "open pair phones unpair pin backup recover shelf pay-again"),
+    ("Your handset", "open pair phones unpair pin backup recover borrow hand-back shelf pay-again"),
     ("Running a node", "keys relay handset status link-test"),
     ("For the steward", "found plan wards steward audit public-keys sign-release pocket-file"),
     ("Trying it out", "demo"),

@@ -7,6 +7,7 @@ pub mod account;
 pub mod backups;
 pub mod bills;
 pub mod blank;
+mod borrowing;
 pub mod bulletin;
 pub mod calls;
 mod changes;

@@ -60,7 +60,9 @@ pub fn journal(
     for (_, transaction) in &listed {
         match transaction {
             Transaction::Payment(it) => members.extend([it.payer, it.payee]),
-            Transaction::Opening(sums) | Transaction::Totals(sums) => members.extend(sums.keys()),
+            Transaction::Opening(sums) | Transaction::Totals(sums) | Transaction::Closure(sums) => {
+                members.extend(sums.keys())
+            }
         }
     }
     members.into_iter().for_each(|member| line(format!("account {}", account(member, charter))));
@@ -71,6 +73,7 @@ pub fn journal(
         let (title, sums) = match transaction {
             Transaction::Opening(sums) => ("opening balances", sums),
             Transaction::Totals(sums) => ("payments that no audit saw, by their totals", sums),
+            Transaction::Closure(sums) => ("account closed by the steward and the deputy", sums),
             Transaction::Payment(payment) => {
                 let (made, sum) = (day(payment.at), i128::from(payment.amount));
                 let remark = if made == booked { String::new() } else { format!("  ; stamped {made}") };

@@ -14,6 +14,9 @@ use crate::settings::Settings;
 use crate::tls::Identity;
 use crate::{Folder, api, connections, wifi};
 
+/// A program that starts itself again says here which port it was given, so that its open pages find it.
+pub(crate) const EARLIER_PORT: &str = "HARROW_EARLIER_PORT";
+
 /// The sockets outlast a blank handset's routes, so that its pages stay at one address when it gets its keys.
 pub struct Server {
     local: TcpListener,
@@ -23,7 +26,9 @@ pub struct Server {
 
 impl Server {
     pub fn listen(folder: &Folder, settings: &Settings) -> Result<Self> {
-        let (place, port) = (folder.path().display(), settings.api_port);
+        let earlier = || std::env::var(EARLIER_PORT).ok()?.parse().ok();
+        let port = Some(settings.api_port).filter(|&it| it != 0).or_else(earlier).unwrap_or(0);
+        let place = folder.path().display();
         let local = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
             .with_context(|| format!("{place}: cannot listen on port {port}: change api_port"))?;
         local.set_nonblocking(true)?;

@@ -106,6 +106,10 @@ impl Report {
                         payments += 1;
                     }
                 }
+                Transaction::Closure(sums) => sums.iter().for_each(|(&id, &sum)| match sum > 0 {
+                    true => post(id, sum, |it| &mut it.paid_in, 1),
+                    false => post(id, -sum, |it| &mut it.paid_out, -1),
+                }),
                 Transaction::Totals(sums) => {
                     sums.iter().for_each(|(&id, &sum)| post(id, sum, |it| &mut it.by_totals, 1));
                     last_trades.extend(sums.keys().map(|&id| (id, day)));
@@ -117,7 +121,7 @@ impl Report {
         let describe = |(id, it): (MemberId, Standing)| {
             let is_present = charter.is_member(id) && charter.membership(id) != Membership::Left;
             let is_listed = id.index() < charter.members.len();
-            (is_present || has_traded(id) || it.opening != 0).then(|| Standing {
+            (is_present || has_traded(id) || it.opening != 0 || it.paid_out != 0).then(|| Standing {
                 member: if is_listed { charter.account_name(id) } else { format!("account {}", id.0) },
                 limit: if is_listed { charter.member(id).credit_limit.hundredths() } else { 0 },
                 last_trade: last_trades.get(&id).map(ToString::to_string),

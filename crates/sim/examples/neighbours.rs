@@ -1,13 +1,13 @@
 //! What the bulletin and urgent calls cost a market, and what they deliver: `neighbours SCENARIO SEED OFFERS CALLS END_H`.
 //!
 //! At 05:00 so many members each post an offer. From 08:00 to 14:00 so many others each call two wardens, one of their own
-//! village and one from anywhere, who answer as soon as they have it. The day is played until `END_H`.
+//! village and one from anywhere, who answer within a minute of having it. The day is played until `END_H`.
 
 use std::collections::BTreeMap;
 use std::error::Error;
 
 use harrow_base::disk::Disk;
-use harrow_base::{Dice, Duration, Time};
+use harrow_base::{Dice, Time};
 use harrow_charter::MemberId;
 use harrow_node::bulletin::{Kind, Topic};
 use harrow_scenario::{Figures, Scenario};
@@ -58,13 +58,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         simulation.press(scenario.handset_of(member), post);
     }
     let (mut made, mut unheard, mut waits_s) = (0, BTreeMap::<_, Time>::new(), [Vec::new(), Vec::new()]);
-    loop {
-        let next = simulation.now() + Duration::from_secs(1);
-        while simulation.now() < next && simulation.advance() {}
+    while simulation.advance() {
         let now = simulation.now();
-        if now < next {
-            break;
-        }
         if made < calls && now.as_secs() >= CALLING_S.start + made * (CALLING_S.end - CALLING_S.start) / calls
         {
             let caller = members[members.len() - 1 - made as usize];
@@ -85,15 +80,17 @@ fn main() -> Result<(), Box<dyn Error>> {
             });
             made += 1;
         }
-        let has_it = |&(caller, warden): &_, _: &mut _| {
-            let handset = simulation.handset(scenario.handset_of(warden));
-            handset.is_some_and(|it| it.calls().waiting_for(warden).any(|call| call.caller == caller))
-        };
-        for ((caller, warden), at) in Vec::from_iter(unheard.extract_if(.., has_it)) {
-            waits_s[usize::from(village(caller) == village(warden))].push(now.since(at).as_secs());
-            simulation
-                .press(scenario.handset_of(warden), |it, now| drop(it.answer_call(now, warden, (caller, 1))));
-        }
+        unheard.retain(|&(caller, warden), &mut made_at| {
+            let node = scenario.handset_of(warden);
+            let waiting = simulation.handset(node).into_iter().flat_map(|it| it.calls().waiting_for(warden));
+            let Some(arrived_at) = waiting.filter(|it| it.caller == caller).map(|it| it.at).last() else {
+                return true;
+            };
+            let wait = now.since(made_at).saturating_sub(simulation.clock(node).since(arrived_at));
+            waits_s[usize::from(village(caller) == village(warden))].push(wait.as_secs());
+            simulation.press(node, |it, now| drop(it.answer_call(now, warden, (caller, 1))));
+            false
+        });
     }
 
     let held =

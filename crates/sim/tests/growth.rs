@@ -2,8 +2,9 @@
 
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::stewardship::{Change, Membership, Successor};
-use harrow_charter::{HandsetId, MemberId, OpeningBalance, RelayId};
+use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::{Amendment, Change, Closure, Membership, Successor};
+use harrow_charter::{Charter, HandsetId, MemberId, OpeningBalance, RelayId};
 use harrow_node::{Handset, Node, Outcome, Waiting};
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::draw::Recipe;
@@ -420,4 +421,74 @@ fn a_lodger_can_pay_from_the_hosts_handset_after_a_storm() {
         trial.mischief.pranks.sort_by_key(|&(at, ..)| at);
         assert_eq!(trial.play(()).failures, [""; 0], "{restart_ms:?}");
     }
+}
+
+#[test]
+fn a_vanished_members_credit_goes_to_an_heir_only_with_the_deputy_and_all_seven_witnesses() {
+    let gone = [(20, pay("m2", "m1")), (600, Verb::Off { node: "h1".into() })];
+    let scenario = found(&draft(gone.into_iter().chain(deaf("r6", 900, 20_000))), 0);
+    let (steward, deputy) = (Secret::from_seed(&scenario.steward_seed()), Secret::from_seed(&[7; 32]));
+    let appoint = Change::Deputy(Some(Successor::sign(HandsetId(3), &deputy, &scenario.charter)));
+    let begun = [(800, appoint), (1000, ben_is(Membership::Leaving))];
+    let amend = |charter: Charter, (_, change): &(_, Change)| {
+        charter.amended(&Amendment::sign(change.clone(), &steward, &charter), &Pairings).unwrap()
+    };
+    let leaving = begun.iter().fold((*scenario.charter).clone(), amend);
+    let close = |at: u64, amount: u64, key| {
+        let closure = Closure::sign(BEN, CAT, amount.try_into().unwrap(), key, &leaving).unwrap();
+        (at, Change::Close { closure, date_s: at as u32 })
+    };
+    let tries = [
+        close(10_000, 300, &deputy),
+        close(30_000, 300, &steward),
+        close(30_001, 301, &deputy),
+        close(30_002, 300, &deputy),
+        close(31_000, 300, &deputy),
+    ];
+    let mut mischief = amendments(&scenario, begun.into_iter().chain(tries));
+    mischief.pranks.push((
+        Time::from_secs(32_000),
+        scenario.handset_of(STEWARD),
+        Prank::Task(mischief.tasks.len()),
+    ));
+    mischief.tasks.push(Task::Audit);
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_until(&mut simulation, 40_000);
+
+    let desk = handset(&scenario, &simulation, STEWARD);
+    let audit = desk.desk().unwrap().audit(desk.charter()).unwrap();
+    assert!(desk.charter().has_left(BEN) && audit.is_in_order(), "{audit:?}");
+    assert!(audit.balances.values().all(|&it| it == 0), "{audit:?}");
+    assert_eq!(handset(&scenario, &simulation, CAT).balance(CAT), Some(0));
+    let troubles = simulation.take_stock().troubles;
+    let reasons = ["all seven", "deputy has not signed", "another sum", "not leaving"];
+    assert!(
+        troubles.len() == 4 && reasons.iter().all(|why| troubles.iter().any(|it| it.contains(why))),
+        "{troubles:?}"
+    );
+}
+
+#[test]
+fn a_household_that_has_moved_house_is_reached_even_by_a_handset_that_missed_the_move() {
+    let plain = draft([]);
+    let far = plain.handsets.iter().position(|it| it.home != plain.handsets[1].home).unwrap();
+    let moves = (100, Verb::Move { handset: "h1".into(), spot: plain.handsets[far].home.clone() });
+    let deeds = [
+        moves,
+        (20_000, pay("m2", "m1")),
+        (20_001, text("m2", "m1")),
+        (20_002, pay("m1", "m3")),
+        (20_003, text("m1", "m2")),
+    ];
+    let scenario = found(&draft(deeds.into_iter().chain(deaf("h2", 10, 19_999))), 0);
+    let home = scenario.charter.handset(HandsetId::at(far)).home;
+    let mischief = amendments(&scenario, [(3000, Change::Relocate { handset: HandsetId(1), home })]);
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_until(&mut simulation, 19_900);
+    assert_eq!([BEN, CAT].map(|it| handset(&scenario, &simulation, it).charter().edition()), [1, 0]);
+    play_until(&mut simulation, 20_600);
+    for own in [BEN, CAT].map(|it| handset(&scenario, &simulation, it)) {
+        assert_eq!((own.payments()[0].outcome, own.inbox().len()), (Some(Outcome::Completed), 1));
+    }
+    assert!(handset(&scenario, &simulation, BEN).mesh().is_at_home());
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cards::{Application, Card, Fingerprint, Words};
 use super::succession::deputy_after;
-use super::{HOUSEHOLD_MAX, Holder, Membership, NewRelay, Successor};
+use super::{Closure, HOUSEHOLD_MAX, Holder, Membership, NewRelay, Successor};
 use crate::keys::{Enrolment, PublicKey, Secret, SigningKey};
 use crate::signature::{Signature, Verifier};
 use crate::{Amount, Charter, HandsetId, MemberId, RelayId, SiteId, WardId};
@@ -74,9 +74,28 @@ pub enum Change {
     },
     /// Changes nothing. It fills the number of an amendment that was lost with a desk, so the deputy can sign it too.
     Lapse,
+    /// Gives the balance of a member who is leaving to their heir, at this date. They have then left.
+    Close {
+        closure: Closure,
+        date_s: u32,
+    },
+    /// Gives a household another home. Its members keep their witnesses.
+    Relocate {
+        handset: HandsetId,
+        home: SiteId,
+    },
 }
 
 impl Change {
+    /// The member whom it has stay, begin to leave, or leave.
+    pub fn membership(&self) -> Option<(MemberId, Membership)> {
+        match *self {
+            Self::Membership { member, membership } => Some((member, membership)),
+            Self::Close { ref closure, .. } => Some((closure.member, Membership::Left)),
+            _ => None,
+        }
+    }
+
     /// The member to whom it gives a key.
     pub fn keyed(&self) -> Option<MemberId> {
         match *self {
@@ -211,6 +230,8 @@ pub enum AmendmentError {
     NotStaying,
     #[error("that would let a balance fall below the largest amount that there is")]
     OutOfRange,
+    #[error("the deputy has not signed that: name one if there is none, and have them make the slip again")]
+    NoConsent,
 }
 
 pub(super) fn demand(holds: bool, otherwise: AmendmentError) -> Result<(), AmendmentError> {
@@ -302,6 +323,11 @@ impl Charter {
                 self.members.at_mut(member.index()).name = name.clone();
             }
             Change::Lapse => {}
+            Change::Close { ref closure, .. } => {
+                closure.check(self, verifier)?;
+                self.set_membership(number, closure.member, Membership::Left)?;
+            }
+            Change::Relocate { handset, home } => self.relocate(handset, home)?,
             Change::Reassign { from, to } => self.reassign(number, from, to)?,
             Change::Limit { member, limit } => {
                 demand(self.is_member(member), Unknown)?;

@@ -89,12 +89,21 @@ impl Charter {
         ward: WardId,
         count: usize,
     ) -> Result<(), AmendmentError> {
-        let is_spot = (self.relays.len()..self.survey.sites.len()).contains(&home.index());
-        demand(is_spot && ward.index() < self.wards.len(), Unknown)?;
+        demand(self.is_spot(home) && ward.index() < self.wards.len(), Unknown)?;
         demand(count > 0, NoChange)?;
         demand(count <= self.room_left(), NoRoom(self.room_left()))?;
         (0..count).for_each(|_| self.add_vacancy(home, ward));
         Ok(())
+    }
+
+    fn is_spot(&self, site: SiteId) -> bool {
+        (self.relays.len()..self.survey.sites.len()).contains(&site.index())
+    }
+
+    pub(super) fn relocate(&mut self, handset: HandsetId, home: SiteId) -> Result<(), AmendmentError> {
+        let is_lived_in = handset.index() < self.handsets.len() && self.residents(handset).next().is_some();
+        demand(is_lived_in && self.is_spot(home), Unknown)?;
+        demand(core::mem::replace(&mut self.handsets.at_mut(handset.index()).home, home) != home, NoChange)
     }
 
     /// Moves a vacancy to the end of a household at the same spot. The handset that was meant for it stays empty.
@@ -116,10 +125,9 @@ impl Charter {
         demand(is_fit_name(name), BadName)?;
         demand(self.survey.sites.iter().all(|site| site.name != *name), SiteNameTaken)?;
         let is_relay = |site: SiteId| site.index() < relay.index();
-        let is_spot = |site: SiteId| (self.relays.len()..self.survey.sites.len()).contains(&site.index());
         let is_sound = links.len() <= NewRelay::LINKS_MAX
             && links.is_sorted_by(|before, after| before.0 < after.0)
-            && links.iter().all(|&(site, _)| is_relay(site) || is_spot(site));
+            && links.iter().all(|&(site, _)| is_relay(site) || self.is_spot(site));
         demand(is_sound, Unknown)?;
         demand(links.iter().any(|&(site, _)| is_relay(site)), OutOfReach)?;
         self.relays.to_mut()[relay.index()].key = self.unused(card.enrolment())?;

@@ -7,7 +7,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::amendment::AmendmentError::{self, *};
-use super::amendment::{Change, demand};
+use super::amendment::demand;
 use crate::{Charter, HandsetId, MemberId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ impl Charter {
     pub fn returns(&self) -> BTreeMap<MemberId, u32> {
         let (mut gone, mut returns) = (BTreeSet::new(), BTreeMap::new());
         for amendment in self.amendments() {
-            let Change::Membership { member, membership } = amendment.change else { continue };
+            let Some((member, membership)) = amendment.change.membership() else { continue };
             if membership == Membership::Left {
                 gone.insert(member);
             } else if gone.remove(&member) {

@@ -5,6 +5,7 @@
 
 mod amendment;
 pub(crate) mod cards;
+mod closure;
 mod curb;
 mod growth;
 mod leaving;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::amendment::{Amendment, AmendmentError, Change, Move, NAME_BYTES_MAX, is_fit_name};
 use self::cards::{Fingerprint, Words};
+pub use self::closure::Closure;
 pub use self::curb::Curb;
 pub use self::growth::{HOUSEHOLD_MAX, NewRelay};
 pub use self::leaving::Membership;

@@ -48,7 +48,7 @@ impl Offices<'_> {
                 self.is_deputy = to.as_ref().is_some_and(|it| it.handset == self.handset)
             }
             Change::Join { member, .. } => self.note(member, Membership::Staying),
-            Change::Membership { member, membership } => self.note(member, membership),
+            _ if let Some((member, membership)) = change.membership() => self.note(member, membership),
             _ => return,
         }
         let is_present = |it| it != Membership::Left;

@@ -23,7 +23,7 @@ impl Charter {
         demand(to.index() < self.members.len(), Unknown)?;
         demand(from != to, NoChange)?;
         demand(opening.kept_for.is_some() && !self.is_founder(to), Founder)?;
-        demand(self.opening_balance(to) == 0, HasOpening)?;
+        demand(self.founding_balance(to) == 0, HasOpening)?;
         demand([from, to].iter().all(|&it| self.membership(it) == Membership::Staying), NotStaying)?;
         let is_covered = i128::from(self.member(to).credit_limit) + i128::from(opening.hundredths) >= 0;
         demand(is_covered || !self.is_member(to), LimitBelowDebt)?;
@@ -72,11 +72,11 @@ impl Charter {
         self.is_member(id) && !self.amendments().iter().any(|it| admits(&it.change))
     }
 
-    /// What the account's opening balance was once this amendment had been made.
+    /// What the account's founding balance was once this amendment had been made.
     pub fn opening_balance_after(&self, member: MemberId, amendment: u32) -> i128 {
         let later = self.amendments().iter().skip(amendment as usize);
         // The account that is given a balance had none, so each reassignment is an exchange of two.
-        self.opening_balance(later.fold(member, |holder, it| match it.change {
+        self.founding_balance(later.fold(member, |holder, it| match it.change {
             Change::Reassign { from, to } if holder == from => to,
             Change::Reassign { from, to } if holder == to => from,
             _ => holder,
@@ -88,7 +88,8 @@ impl Charter {
         let changes = self.amendments().iter().filter(|it| matches!(it.change, Change::Reassign { .. }));
         changes
             .map(|it| self.opening_balance_after(member, it.number - 1))
-            .fold(self.opening_balance(member), i128::min)
+            .fold(self.founding_balance(member), i128::min)
+            + self.closure_postings(member).filter(|&it| it < 0).sum::<i128>()
     }
 
     fn allow_fall(&mut self, number: u32, member: MemberId, hundredths: u64) -> Result<(), AmendmentError> {

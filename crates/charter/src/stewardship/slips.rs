@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::cards::{Application, Card};
-use super::{Candidacy, Move};
+use super::{Candidacy, Closure, Move};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadSlip {
@@ -45,6 +45,10 @@ impl Slip for Move {
 
 impl Slip for Card {
     const KIND: &'static str = "relay";
+}
+
+impl Slip for Closure {
+    const KIND: &'static str = "close";
 }
 
 impl Slip for Candidacy {

@@ -88,8 +88,9 @@ impl Charter {
         let log = self.amendments();
         let place = log.iter().rposition(|it| matches!(it.change, Change::Deputy(_)))?;
         let member = self.desk_holder_at(deputy_after(log)?.handset, log[place].number);
-        let left = Change::Membership { member, membership: Membership::Left };
-        let has_ended = log[place..].iter().any(|it| it.change.keyed() == Some(member) || it.change == left);
+        let left = Some((member, Membership::Left));
+        let has_ended =
+            log[place..].iter().any(|it| it.change.keyed() == Some(member) || it.change.membership() == left);
         (!has_ended && !self.is_frozen(member) && self.membership(member) == Membership::Staying)
             .then_some(member)
     }

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use harrow_daemon::api::backups::Loss;
 use harrow_daemon::api::blank::Claim;
 use harrow_daemon::api::locks::{Door, Knock, NewPin, Session};
 use harrow_daemon::api::lodger::Lodged;
-use harrow_daemon::{FileError, backup};
+use harrow_daemon::{FileError, Visit, backup};
 use serde_json::{Value, json};
 
 use super::handset::{Handset, secret};
@@ -37,6 +37,10 @@ pub enum Command {
         #[command(flatten)]
         handset: Handset,
     },
+    /// Pay from a spare, blank handset, with your recovery words. Your own goes on working
+    Borrow(Handset),
+    /// Erase your key and payments from a borrowed handset
+    HandBack(Handset),
     /// Put a lost handset's account on a blank one. Each of the household does so, with their recovery words
     ///
     /// On a handset that is in use, it adds a housemate's account, a moved account's new key, or a backup's contents
@@ -96,6 +100,24 @@ pub async fn run(command: Command) -> Result<()> {
             save(&file, &sealed, "a backup that this handset's keys open", is_own)?;
             handset.report(&json!({ "file": file }), |_| format!("the backup is in {}", file.display()))
         }
+        Command::Borrow(handset) => {
+            let visit = handset.door();
+            ensure!(
+                visit.get::<Door>("/v1/household").await?.blank,
+                "this handset is in use: borrow a blank one"
+            );
+            visit.post::<Door>("/v1/recovery/words", &Claim { words: words()?, new_pin: new_pin()? }).await?;
+            let door: Door = visit.upload("/v1/recovery/finish?guest=true", Vec::new()).await?;
+            await_start(&visit).await;
+            handset.report(&door, |_| "you can pay from it now: afterwards, run `harrow hand-back`".into())
+        }
+        Command::HandBack(handset) => {
+            handset
+                .post("/v1/hand-back", &(), |()| {
+                    "it is erasing your key, and will be blank in a moment".into()
+                })
+                .await
+        }
         Command::Recover { backup, first, alone, charter, handset } => {
             let read = |file: PathBuf| std::fs::read(&file).reading(&file, "check its name");
             let (backup, mut visit) = (backup.map(read).transpose()?, handset.door());
@@ -123,13 +145,7 @@ pub async fn run(command: Command) -> Result<()> {
             if !door.members.is_empty() && (alone || door.members.iter().all(|own| own.has_pin)) {
                 let path = format!("/v1/recovery/finish?first={first}");
                 door = visit.upload(&path, backup.unwrap_or_default()).await?;
-                // The blank handset's pages give way to the member's, and only those can serve the next command.
-                for _ in 0..START_POLLS {
-                    match visit.get::<Value>("/v1/status").await {
-                        Ok(_) => break,
-                        Err(_) => tokio::time::sleep(START_POLL_GAP).await,
-                    }
-                }
+                await_start(&visit).await;
             } else if backup.is_some() {
                 bail!(
                     "the words are taken, but the backup is not restored yet: {}, and give --backup again with that",
@@ -137,6 +153,16 @@ pub async fn run(command: Command) -> Result<()> {
                 );
             }
             handset.report(&door, progress)
+        }
+    }
+}
+
+/// The blank handset's pages give way to the member's, and only those can serve the next command.
+async fn await_start(visit: &Visit) {
+    for _ in 0..START_POLLS {
+        match visit.get::<Value>("/v1/status").await {
+            Ok(_) => break,
+            Err(_) => tokio::time::sleep(START_POLL_GAP).await,
         }
     }
 }

@@ -1,9 +1,10 @@
 //! The steward's commands that change the exchange's size, or who keeps it.
 
 use anyhow::{Result, ensure};
+use harrow_daemon::api::steward::closing::Terms;
 use harrow_daemon::api::steward::forms::Named;
-use harrow_daemon::api::steward::growth::{Leave, Lodger, Roof, Room};
-use harrow_daemon::api::steward::succession::{Appointment, Offer, Standing};
+use harrow_daemon::api::steward::growth::{Leave, Lodger, Relocation, Roof, Room};
+use harrow_daemon::api::steward::succession::{Appointment, Offer, Offered, Standing};
 use harrow_daemon::money;
 
 use super::wording;
@@ -37,6 +38,33 @@ pub enum Command {
         /// Let them stay, or come back
         #[arg(long)]
         undo: bool,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Give a household that has moved house its new home. Its members keep their witnesses
+    Relocate {
+        /// Any member of the household
+        name: String,
+        spot: String,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// On the deputy's handset: agree to close the account of a member who has died or vanished. It prints a slip for the steward
+    Consent {
+        #[command(flatten)]
+        terms: Closing,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Close the account of a member who has died or vanished, and give its balance to another
+    ///
+    /// First run `harrow steward leave`, and read the balance in `harrow steward members`. Then have the deputy run `harrow steward consent`.
+    Close {
+        #[command(flatten)]
+        terms: Closing,
+        /// What `harrow steward consent` printed
+        #[arg(long)]
+        slip: String,
         #[command(flatten)]
         desk: Handset,
     },
@@ -77,6 +105,23 @@ pub enum Command {
     TakeOver(Handset),
 }
 
+#[derive(clap::Args)]
+pub struct Closing {
+    name: String,
+    /// Their whole balance, like 12.50
+    #[arg(value_parser = money::parse, allow_negative_numbers = true)]
+    amount: u64,
+    /// Who gets it: a relative, say, or the exchange's fund
+    #[arg(long, value_name = "MEMBER")]
+    heir: String,
+}
+
+impl From<Closing> for Terms {
+    fn from(Closing { name, amount, heir }: Closing) -> Self {
+        Self { member: name, heir, amount }
+    }
+}
+
 pub async fn work(command: Command) -> Result<()> {
     match command {
         Command::Join { name, application, household, limit, desk } => {
@@ -89,6 +134,13 @@ pub async fn work(command: Command) -> Result<()> {
         Command::Leave { name, undo, desk } => {
             desk.post("/v1/steward/leave", &Leave { member: name, leaving: !undo }, wording::entry).await
         }
+        Command::Relocate { name, spot, desk } => {
+            desk.post("/v1/steward/relocate", &Relocation { member: name, home: spot }, wording::entry).await
+        }
+        Command::Consent { terms, desk } => {
+            desk.post("/v1/succession/consent", &Terms::from(terms), |it: &Offered| it.slip.clone()).await
+        }
+        Command::Close { terms, slip, desk } => close(terms.into(), Offer { slip }, &desk).await,
         Command::AddRelay { name, card, x_km, y_km, desk } => {
             desk.post("/v1/steward/add-relay", &Roof { name, x_km, y_km, card }, wording::entry).await
         }
@@ -107,6 +159,20 @@ pub async fn work(command: Command) -> Result<()> {
             desk.post("/v1/succession/take-over", &(), words).await
         }
     }
+}
+
+async fn close(meant: Terms, offer: Offer, desk: &Handset) -> Result<()> {
+    let close = async |visit: &harrow_daemon::Visit| {
+        let signed: Terms = visit.post("/v1/steward/closure", &offer).await?;
+        let Terms { member, heir, amount } = &signed;
+        ensure!(
+            signed == meant,
+            "that slip gives {} of {member:?} to {heir:?}: get another from the deputy",
+            money::show(*amount)
+        );
+        Ok(visit.post("/v1/steward/close", &offer).await?)
+    };
+    desk.report(&desk.visit(close).await?, wording::entry)
 }
 
 async fn appoint(path: &str, name: &str, slip: String, desk: &Handset) -> Result<()> {

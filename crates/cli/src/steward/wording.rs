@@ -11,10 +11,13 @@ use harrow_sheet::Import;
 use crate::member::handset::lines;
 
 pub fn entry(
-    Entry { number, kind, name, limit, opening, count, witnesses, in_force, waiting }: &Entry,
+    Entry { number, kind, name, limit, opening, heir, count, witnesses, in_force, waiting }: &Entry,
 ) -> String {
     let limit = limit.map_or(String::new(), |limit| format!(", limit {}", money::show(limit)));
     let opening = opening.map_or(String::new(), |it| format!(", opening balance {}", money::show(it)));
+    let heir = heir
+        .as_ref()
+        .map_or(String::new(), |it| format!(", with {} to {}", money::show(it.amount), it.member));
     let count = count.map_or(String::new(), |count| format!(", for {count} more"));
     let state = if *in_force { "in force" } else { "on its way" };
     let waiting = waiting.as_ref().map_or(String::new(), |it| format!(". {it}"));
@@ -24,7 +27,7 @@ pub fn entry(
     } else {
         format!(", held by {witnesses} of 7 witnesses")
     };
-    format!("amendment {number}: {kind} {name}{limit}{opening}{count}: {state}{held}{waiting}")
+    format!("amendment {number}: {kind} {name}{limit}{opening}{heir}{count}: {state}{held}{waiting}")
 }
 
 pub fn import(Import { added, updated, unchanged, unused, notes, faults }: &Import, is_done: bool) -> String {
@@ -63,7 +66,15 @@ pub fn member(
     let state = match *leaving {
         _ if *left => return format!("{member}, {village}: has left"),
         Some(Leaving { balance: Some(balance), .. }) if balance != 0 => {
-            format!(", CANNOT LEAVE at {}: undo it, let them settle, and begin again", money::show(balance))
+            let closing = if balance > 0 {
+                ". If they have died or vanished, see `harrow steward close --help`"
+            } else {
+                ""
+            };
+            format!(
+                ", CANNOT LEAVE at {}: undo it, let them settle, and begin again{closing}",
+                money::show(balance)
+            )
         }
         Some(Leaving { balance: Some(_), .. }) => {
             ", leaving: at zero, but a steward must hand over first".into()

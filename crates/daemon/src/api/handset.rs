@@ -57,6 +57,7 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
         .merge(super::lodger::routes())
         .merge(phones::routes(pairing).route_layer(unlocked))
         .merge(super::bills::routes())
+        .merge(super::borrowing::routes())
         .merge(super::bulletin::routes())
         .merge(super::calls::routes())
         .merge(super::groups::routes())
@@ -179,7 +180,7 @@ pub(super) fn retired_key(turn: &Turn<Handset>, member: MemberId) -> Option<Trou
     turn.node.troubles(turn.now).contains(&retired).then_some(retired)
 }
 
-pub(super) fn amount(hundredths: u64) -> Result<Amount, Problem> {
+pub(crate) fn amount(hundredths: u64) -> Result<Amount, Problem> {
     Amount::try_from(hundredths).map_err(|error| Problem::invalid(format!("amount: {error}")))
 }
 

@@ -11,6 +11,7 @@ use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use harrow_base::Time;
 use harrow_charter::MemberId;
+use harrow_charter::stewardship::Closure;
 use harrow_ledger::papers::Order;
 use harrow_ledger::wallet::Held;
 use harrow_node::pairing::{Booking, Entry, Source};
@@ -77,10 +78,42 @@ fn balances(turn: &mut Turn<Handset>, own: MemberId, made: &BTreeMap<(MemberId, 
         place: Place::Paid(source),
         amount: it.amount,
     });
-    let movements = Vec::from_iter(past.chain(outs).chain(ins));
+    let closures = closure_lines(turn, own).into_iter();
+    let closures =
+        closures.map(|(_, place, it)| Movement { at_s: it.at_s, latest_s: None, place, amount: it.amount });
+    let movements = Vec::from_iter(past.chain(outs).chain(ins).chain(closures));
     let (founded_with, now) =
-        (turn.node.charter().opening_balance(own), turn.node.balance(own).unwrap_or_default());
+        (turn.node.charter().founding_balance(own), turn.node.balance(own).unwrap_or_default());
     Balances::new(founded_with, movements, now, || listed_from_s(turn, own))
+}
+
+/// The closed accounts whose balances the member has been given, and their own if that was closed. Each has the other party.
+fn closure_lines(turn: &Turn<Handset>, own: MemberId) -> Vec<(MemberId, Place, Line)> {
+    let charter = turn.node.charter();
+    let line = |(place, (date_s, closure)): (usize, (u32, &Closure))| {
+        let (_, amount) = closure.postings().into_iter().find(|it| it.0 == own)?;
+        let with = if closure.heir == own { closure.member } else { closure.heir };
+        let line = Line {
+            at_s: reading_s(turn, Time::from_secs(date_s.into())),
+            made_s: None,
+            stamped_s: None,
+            local_time: None,
+            balance: None,
+            with: charter.member(with).name.to_owned(),
+            amount,
+            state: State::Completed,
+            moved: true,
+            kind: Kind::Payment,
+            sale: None,
+            server: None,
+            note: "(account closed)".into(),
+            id: None,
+            seq: None,
+            own_seq: None,
+        };
+        Some((with, Place::Closure(place), line))
+    };
+    charter.closures().enumerate().filter_map(line).collect()
 }
 
 /// The payments that another device made, or a handset that this one has replaced, each with its payee and number.
@@ -177,7 +210,10 @@ fn draw_up(
         is_wanted(it.purchase.payee, refunded_by(Source::Request(it.request)), it.keyed_at.as_secs_f64())
     });
     past.retain(|(with, source, line)| is_wanted(*with, refunded_by(*source), line.at_s));
-    let mut count = takings.len() + payments.len() + past.len();
+    let mut closures = closure_lines(turn, own);
+    closures.retain(|(with, _, line)| !is_tills && is_wanted(*with, None, line.at_s));
+    let inherited: i128 = closures.iter().map(|(.., line)| line.amount).sum();
+    let mut count = takings.len() + payments.len() + past.len() + closures.len();
     // Notes take long to work out, so a line that cannot be listed is not made.
     let limit = listing.limit.filter(|_| listing.find.is_empty() && made.is_empty()).unwrap_or(usize::MAX);
 
@@ -245,6 +281,10 @@ fn draw_up(
     let past = past.into_iter().map(|(_, source, line)| name_sale(source, line));
     let paid_out = newest_first(past, paid_out).into_iter().rev();
     let mut lines = newest_first(paid_in, paid_out);
+    for (_, place, line) in closures {
+        let later = lines.iter().take_while(|it| it.at_s > line.at_s).count();
+        lines.insert(later, Line { balance: balance_after(place), ..line });
+    }
     if !made.is_empty() && !dates.is_whole() {
         lines.sort_by(|one, other| other.dated_s().total_cmp(&one.dated_s()));
     }
@@ -256,12 +296,12 @@ fn draw_up(
     lines.iter_mut().for_each(|it| it.local_time = local_time(&almanac.clock, &almanac.zone, it.dated_s()));
     let is_whole =
         span_s.is_none() && listing.search.is_empty() && listing.find.is_empty() && lines.len() == count;
-    let opening = if is_whole && !is_tills { charter.opening_balance(own) } else { 0 };
+    let opening = if is_whole && !is_tills { charter.founding_balance(own) } else { 0 };
     let due = match period.map(|period| period.sums()) {
         Some(sums) => Some(sums.total - sums.refunded + sums.earlier),
         None => turn.node.balance(own),
     };
-    let unlisted = due.filter(|_| is_whole).map_or(0, |due| due - opening - taken + spent);
+    let unlisted = due.filter(|_| is_whole).map_or(0, |due| due - opening - inherited - taken + spent);
     let summary = balances.zip(span_s).filter(|_| !dates.is_whole()).map(|(it, span_s)| it.summary(span_s));
     Ok(Statement { lines, count, opening, unlisted, summary })
 }

@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 pub enum Place {
     Taking(MemberId, u32),
     Paid(Source),
+    /// By its place among the charter's.
+    Closure(usize),
 }
 
 /// A line whose money has moved.

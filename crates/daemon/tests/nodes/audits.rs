@@ -47,7 +47,7 @@ fn audit(day: u64, brought_forward: i128, payments: &[(u64, u32, u64)]) -> Audit
 fn books(audits: &[Audit]) -> Books {
     let previous = |index: usize| index.checked_sub(1).map(|it| &audits[it]);
     let periods = audits.iter().enumerate().map(|(index, it)| Period::of(it, previous(index))).collect();
-    Books::until(audits.last().unwrap(), periods, [].into())
+    Books::until(audits.last().unwrap(), periods, &charter())
 }
 
 fn report(audits: &[Audit], dates: Dates) -> Report {

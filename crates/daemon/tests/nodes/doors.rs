@@ -45,6 +45,7 @@ const HANDSET: Table = &[
     (OwnPin, "POST", "payments payments/{id}/release payments/{id}/confirm refunds till/end-day zone"),
     (OwnPin, "POST", "texts texts/{id}/confirm texts/move muted account/check witnesses/call"),
     (OwnPin, "POST", "shelves/{shelf}/payments/{id}/again account/take-back"),
+    (OwnPin, "POST", "hand-back"),
     (OwnPin, "POST", "backup loss/dismiss phones/invitation phones/{number}/unpair upgrade"),
     (StewardsPin, "GET", "steward steward/members steward/members.csv steward/expected steward/relays"),
     (StewardsPin, "GET", "steward/readiness steward/audit steward/audits steward/journal succession"),
@@ -56,6 +57,7 @@ const HANDSET: Table = &[
         "steward/mover steward/move steward/replace steward/proceed steward/notice steward/relays",
     ),
     (StewardsPin, "POST", "steward/audit steward/rename steward/opening steward/room steward/join"),
+    (StewardsPin, "POST", "steward/closure steward/close steward/relocate succession/consent"),
     (StewardsPin, "POST", "steward/add-relay steward/leave steward/successor steward/hand-over"),
     (StewardsPin, "POST", "steward/deputy steward/records succession succession/take-over"),
     // Last, since it ends the caller's session.

@@ -92,7 +92,7 @@ struct Search {
 
 pub struct Locator {
     place: Place,
-    home: Place,
+    pub home: Place,
     /// Frames that do not fit `place`.
     clues: VecDeque<Clue>,
     /// The latest first. Without them, one bad figure in the survey moves a whole spot's handsets to and fro all day.

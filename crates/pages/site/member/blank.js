@@ -38,8 +38,22 @@ async function welcome() {
     choice(t`I lost my handset`, () => askWords([])),
     choice(t`I already have recovery words`, () => askWords([])),
     choice(t`My handset was stolen`, moveAccount),
+    choice(t`I am only borrowing it, to pay`, borrow),
     file(),
     languagePicker());
+}
+
+function borrow() {
+  async function submit(typed) {
+    const claim = withOnePin(typed);
+    const { members } = await post("/v1/recovery/words", claim);
+    if (!members.length) return askWords([]);
+    await boot(new Blob(), "guest=true");
+    await enter("/v1/unlock", { member: members.find((own) => own.has_pin).member, pin: claim.new_pin }, link("home"));
+  }
+  turnTo(t`Pay from a spare handset`,
+    h("p", {}, t`Your own handset goes on working. Your words are your account, so type them only into a handset whose keeper you trust.`),
+    form(submit, wordsField(t`Recovery words`), newPinFields(), h("button", {}, t`Continue`)), back());
 }
 
 function moveAccount() {
@@ -74,14 +88,14 @@ function askWords(members, leavers = []) {
     members.length ? choice(t`Go on without them`, () => askBackup(members)) : back());
 }
 
-async function boot(backup, first = false) {
-  await post(`/v1/recovery/finish?first=${first}`, backup);
+async function boot(backup, query) {
+  await post(`/v1/recovery/finish?${query}`, backup);
   const isUp = () => get("/v1/household").then((household) => !household.blank, () => false);
   while (!(await isUp())) await new Promise((resolve) => setTimeout(resolve, START_WAIT_MS));
 }
 
-async function start(backup, first) {
-  await boot(backup, first);
+async function start(backup, first = false) {
+  await boot(backup, `first=${first}`);
   history.replaceState(null, "", link("recovering"));
   location.reload();
 }
@@ -89,7 +103,7 @@ async function start(backup, first) {
 /** A newcomer has no backup. Founding members may share a handset, and then the others enter their words. */
 async function startAsNewcomer(door, pin) {
   if (door.members.length > 1) return carryOn(door);
-  await boot(new Blob(), true);
+  await boot(new Blob(), "first=true");
   await enter("/v1/unlock", { member: door.members[0].member, pin }, link("home"));
 }
 

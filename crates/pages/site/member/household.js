@@ -95,4 +95,4 @@ const forSteward = (view) => async (shown) => {
   return { title: t`A code for the steward`, back: link("home"), tab: "home", body: h("p.note", {}, words) };
 };
 
-export const householdViews = { words, restore, charter, share, offer, takeOver, handed, lodge: forSteward("lodge"), succeed: forSteward("succeed") };
+export const householdViews = { words, restore, charter, share, offer, takeOver, handed, lodge: forSteward("lodge"), succeed: forSteward("succeed"), close: forSteward("close") };

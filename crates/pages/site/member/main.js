@@ -8,8 +8,10 @@ import { rich, t } from "../shared/phrases.js";
 import { rest, run, wake } from "../shared/shell.js";
 import { bill, bills } from "./bills.js";
 import { blank } from "./blank.js";
+import { consent } from "./consent.js";
 import { door, lock, lockWhenIdle, wasLeft } from "./door.js";
 import { gather, group, groups, village } from "./groups.js";
+import { guestHome } from "./guest.js";
 import { home } from "./home.js";
 import { householdViews } from "./household.js";
 import { ZONE, me, nameToday } from "./me.js";
@@ -115,9 +117,14 @@ async function start() {
   post("/v1/zone", { zone: ZONE }).catch(() => {});
   await unsealDrafts();
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, t`Lock`);
+  if (household.borrowed) {
+    me.isGuest = true;
+    const tabs = TABS.filter(({ view }) => view === "home" || view === "pay");
+    return run({ views: { home: guestHome, pay, confirm, payment, meanings }, tabs, corner, refresh: async () => (me.account = await get("/v1/account")), pause, onRefusal });
+  }
   const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund, bills, bill, standing, order, wages };
   const neighbourly = { offers, posting, groups, village, group, gather, urgent, wardens };
-  return run({ views: { ...views, ...neighbourly, ...householdViews, more, meanings, pin, admit, phones, invite, unpair, upgrade, lost, recovering, shelves }, tabs: TABS, corner, refresh, pause, onRefusal });
+  return run({ views: { ...views, ...neighbourly, ...householdViews, more, consent, meanings, pin, admit, phones, invite, unpair, upgrade, lost, recovering, shelves }, tabs: TABS, corner, refresh, pause, onRefusal });
 }
 
 start().catch((error) => {

@@ -11,7 +11,7 @@ const AVATAR_HUES = [210, 265, 330, 20, 190, 300];
  * `account` and `inbox` are the API's answers, kept fresh.
  * @type {Record<string, any>}
  */
-export const me = { name: null, hasPin: false, sellsOnly: false, muted: [], clock: null, account: null, inbox: [] };
+export const me = { name: null, hasPin: false, sellsOnly: false, isGuest: false, muted: [], clock: null, account: null, inbox: [] };
 
 export const time = (seconds) => when(seconds, me.clock);
 

@@ -33,7 +33,7 @@ export async function more() {
   const [atDesk, { deputy }] = await Promise.all([isSteward(), get("/v1/succession").catch(() => ({}))]);
   const audits = !atDesk && (await get("/v1/steward/audits").catch(() => false));
   const body = [
-    deputy && card(t`Deputy`, t`You can take the steward’s place if they cannot go on.`, way("takeOver", t`Take over as steward`)),
+    deputy && card(t`Deputy`, t`You can take the steward’s place if they cannot go on.`, h("div.stack", {}, way("takeOver", t`Take over as steward`), way("consent", t`Close an account`))),
     atDesk && card(t`Steward`, t`Members, relays, notices and the audit.`, h("a.button", { href: "/site/steward/" }, t`Open the steward’s pages`)),
     audits && card(t`Your time as the steward`, t`Give the records to the new steward, who adds them under Audit. Nobody else can open them.`,
       h("div.stack", {}, action(t`Save the desk’s records`, () => download("desk-records", "/v1/steward/records"), ".plain"), audits.toReversed().map(keptAudit))),

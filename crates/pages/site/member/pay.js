@@ -33,7 +33,7 @@ export function pay({ payee, amount = "", note = "", sale, changing }) {
   if (!payee) {
     const { body, refresh } = directory(t`Who do you want to pay?`, ["paid", "texted"], (name) => link("pay", { payee: name }));
     const ways = Object.entries(OTHER_WAYS).map(([view, label]) => h("a.button.plain.small", { href: link(view) }, label));
-    return { title: t`Pay`, body: [h("div.ways", {}, ways), body], refresh };
+    return { title: t`Pay`, body: [!me.isGuest && h("div.ways", {}, ways), body], refresh };
   }
   try {
     if (!changing) toConfirm({ payee, amount, note, sale }, { replace: true });
@@ -45,7 +45,7 @@ export function pay({ payee, amount = "", note = "", sale, changing }) {
     back: link("pay"),
     body: [greet(payee), form((typed) => toConfirm({ payee, sale, ...typed }),
       field(t`Amount`, { name: "amount", class: "figure", inputmode: "decimal", placeholder: "0.00", value: amount, autofocus: true },
-        t`You have ${money(me.account.room)} left to spend.` + (sale ? t` A smaller amount leaves the rest of the sale unpaid.` : "")),
+        !me.isGuest && t`You have ${money(me.account.room)} left to spend.` + (sale ? t` A smaller amount leaves the rest of the sale unpaid.` : "")),
       withCounter(NOTE_BYTES_MAX, field(t`Note`, { name: "note", value: note, maxlength: NOTE_BYTES_MAX }, t`Optional. You and they see it, and nobody else.`)),
       h("button", {}, t`Continue`))],
   };

@@ -9,6 +9,7 @@ import { plural } from "../shared/phrases.js";
 import { go, link } from "../shared/shell.js";
 import { followList } from "./admit.js";
 import { SLIP, amend, desk } from "./desk.js";
+import { close, relocate } from "./life.js";
 
 const MEMBERS = { back: link("members"), tab: "members" };
 
@@ -54,7 +55,9 @@ function leavingState({ member, left, leaving }) {
   const stay = (label) => action(label, () => amend("leave", { member, leaving: false }), ".plain");
   if (left) return [h("p.note", {}, "They have left, with a balance of zero."), stay("Let them come back")];
   if (leaving?.balance) {
-    return [h("p.note.waiting", {}, `They cannot leave with a balance of ${money(leaving.balance)}. Let them stay and settle it, and then begin again.`), stay("Let them stay")];
+    return [h("p.note.waiting", {}, `They cannot leave with a balance of ${money(leaving.balance)}. Let them stay and settle it, and then begin again.`), stay("Let them stay"),
+      leaving.balance > 0 ? h("a", { href: link("close") }, "They have died or vanished: close the account")
+        : h("p", {}, "If they have died or vanished, the fund or a relative can pay the debt into their account once you have let them stay.")];
   }
   if (leaving?.balance === 0) {
     return [h("p.note.waiting", {}, "The balance is zero, so the desk will record that they have left. A steward must hand over first."), stay("Let them stay")];
@@ -147,4 +150,4 @@ async function succeed({ slip }) {
   return { title: "Deputy or steward", ...LOG, body: [naming(await successorOf(slip), slip), instead] };
 }
 
-export const growthViews = { room, lodge, leave, addRelay, succeed, deputy, handOver };
+export const growthViews = { room, lodge, leave, close, relocate, addRelay, succeed, deputy, handOver };

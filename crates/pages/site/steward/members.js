@@ -109,6 +109,7 @@ export async function member({ name }) {
       field("Name", { name: "name", value: name }, "The old name still reaches them, and is never given to another."),
       h("button.plain", {}, "Correct the name")),
     h("a", { href: link("lodge", { household: name }) }, "Admit someone to this household"),
+    h("a", { href: link("relocate", { name }) }, "They have moved house"),
     h("a", { href: link("leave", { name }) }, "Leaving the exchange"));
   const gone = h("p.note", {}, "They have left the exchange. ", h("a", { href: link("leave", { name }) }, "Let them come back"));
   async function refresh() {

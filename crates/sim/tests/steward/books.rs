@@ -24,7 +24,7 @@ fn the_books_list_each_payment_once_long_after_the_wards_have_dropped_it() {
     assert!(audit.is_in_order() && audit.payments.len() < 9, "{audit:?}");
 
     let periods = PERIODS.sorted(simulation.disk(scenario.handset_of(STEWARD))).unwrap();
-    let books = Books::until(&audit, periods.map(|it| it.unwrap().1).collect(), [].into());
+    let books = Books::until(&audit, periods.map(|it| it.unwrap().1).collect(), &scenario.charter);
     let sums = books.transactions.iter().map(|(_, transaction)| match transaction {
         Transaction::Payment(payment) => payment.amount.hundredths(),
         other => panic!("{other:?}"),

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 use core::ops::RangeInclusive;
 
 use harrow_base::Duration;
-use harrow_charter::stewardship::{Amendment, Change, Membership};
+use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Membership};
 use harrow_charter::{Address, Charter, HandsetId, MemberId, QUORUM, RelayId, Urgency};
 use harrow_payments::Turn;
 
@@ -83,6 +83,13 @@ impl Desk {
                 // Nobody is to be frozen for a correction that the charter would not allow.
                 try_out()?;
                 self.departures.allow_fall(turn, draft, draft.fall_of(from, to))?;
+            }
+            Change::Close { ref closure, .. } => {
+                try_out()?;
+                if closure.member == draft.desk_holder(self.handset) {
+                    return Err(AmendmentError::StewardLeaving.into());
+                }
+                self.departures.allow_closure(turn, closure)?;
             }
             _ => {}
         }
@@ -231,6 +238,8 @@ fn handsets_concerned(change: &Change, charter: &Charter) -> Vec<HandsetId> {
             .filter(|&it| charter.is_member(it))
             .map(|it| charter.member(it).handset)
             .collect(),
+        Change::Close { ref closure, .. } => [charter.member(closure.heir).handset].into(),
+        Change::Relocate { handset, .. } => [handset].into(),
         Change::HandOver(ref successor) | Change::Deputy(Some(ref successor)) => [successor.handset].into(),
         _ => Vec::new(),
     }

@@ -518,7 +518,10 @@ impl Auditor {
                 ));
             }
         }
-        Some(Audit { as_of, is_finished, witnesses, ..sums }.without(as_of..=self.heard_until + SETTLING))
+        Some(
+            Audit { as_of, is_finished, witnesses, ..sums }
+                .without(as_of..=self.heard_until + SETTLING, charter),
+        )
     }
 }
 

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_charter::MemberId;
+use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::{Audit, Entry};
@@ -51,6 +51,8 @@ pub enum Transaction {
     Payment(Entry),
     /// Payments whose certificates no audit saw, and which are known only by the wards' checkpoints.
     Totals(Sums),
+    /// The balance of a member who has died or vanished goes to their heir.
+    Closure(Sums),
 }
 
 pub struct Books {
@@ -62,7 +64,7 @@ pub struct Books {
 
 impl Books {
     /// As far as this audit. They list each payment once, and add up to its balances.
-    pub fn until(audit: &Audit, mut periods: Vec<Period>, mut balances: Sums) -> Self {
+    pub fn until(audit: &Audit, mut periods: Vec<Period>, charter: &Charter) -> Self {
         match periods.iter().rposition(|it| it.as_of == audit.as_of) {
             Some(own) => periods.truncate(own),
             None => periods.retain(|it| it.as_of < audit.as_of),
@@ -72,6 +74,9 @@ impl Books {
         for later in (1..periods.len()).rev() {
             periods[later - 1].as_of = periods[later - 1].as_of.min(periods[later].as_of);
         }
+        let mut closures =
+            Vec::from_iter(charter.closures().map(|(date_s, it)| (Time::from_secs(date_s.into()), it)));
+        let mut balances = charter.founding_balances();
         balances.retain(|_, sum| *sum != 0);
         let opening = (!balances.is_empty()).then(|| (Time::ZERO, Transaction::Opening(balances.clone())));
         let mut books = Self { transactions: Vec::from_iter(opening), closed_until: Time::ZERO };
@@ -81,6 +86,15 @@ impl Books {
                 payment.post(&mut balances);
                 let at = payment.at.clamp(books.closed_until, period.as_of);
                 books.transactions.push((at, Transaction::Payment(payment)));
+            }
+            for (at, closure) in closures.extract_if(.., |(at, _)| *at < period.as_of) {
+                closure
+                    .postings()
+                    .into_iter()
+                    .for_each(|(member, sum)| *balances.entry(member).or_default() += sum);
+                books
+                    .transactions
+                    .push((at.max(books.closed_until), Transaction::Closure(closure.postings().into())));
             }
             if period.is_complete || index == last {
                 let mut unlisted = period.balances.clone();

@@ -2,8 +2,7 @@
 //!
 //! Any ward can certify a payment to the member, so every ward is asked. A witness answers only once it holds the
 //! amendment, and so has stopped voting for new payments from or to them, and only while it has no such vote open.
-//! Six of each ward must give the same answer. Any certificate then has an honest voter among the six, so it is
-//! counted. And the seventh, with one liar, cannot give a new payment the three votes that would let it be finished.
+//! [`halting`] says how many must give the same answer.
 //!
 //! The same question gives the balance of a frozen member whose opening balance is to be corrected. That can only rise.
 
@@ -11,7 +10,9 @@ use alloc::collections::BTreeMap;
 use alloc::string::String;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Charter, MemberId, RelayId, SEATS, WardId};
+use harrow_charter::stewardship::Closure;
+use harrow_charter::{Charter, MemberId, RelayId, WardId};
+use harrow_ledger::halting::{self, AGREEING_MIN, AGREEING_TO_CLOSE};
 use harrow_ledger::witness::NetPosition;
 use harrow_payments::{Backoff, Turn};
 
@@ -19,7 +20,6 @@ use super::Asker;
 use crate::message::Question;
 use crate::pace::{EARNING, affordable, after_patience};
 
-pub const AGREEING_MIN: usize = SEATS - 1;
 /// The wards are asked one after another, which also gives the amendment time to reach them.
 const WARD_PACE: Duration = Duration::from_secs(30);
 const AGAIN: Backoff = Backoff::secs(60, 1800);
@@ -53,20 +53,30 @@ pub enum FallError {
     BelowLimit { name: String, debt: i128 },
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClosureError {
+    #[error(
+        "the wards have yet to agree on the balance: try again in a few minutes. It takes all seven of the member's witnesses and six relays of every other ward, so replace any that is dead"
+    )]
+    Checking,
+    #[error("the deputy has signed for another sum than the member's balance: have them make the slip again")]
+    OtherBalance,
+}
+
 struct Poll {
     /// The opening balance, in the poll of the member's own ward.
     opening: i128,
     /// Each witness's latest answer.
     answers: BTreeMap<RelayId, NetPosition>,
+    /// How many must agree.
+    needed: usize,
     due: Time,
     tries: u32,
 }
 
 impl Poll {
     fn agreed(&self) -> Option<i128> {
-        let is_agreed =
-            |it: &&NetPosition| self.answers.values().filter(|other| other == it).count() >= AGREEING_MIN;
-        self.answers.values().find(is_agreed).map(|position| self.opening + position.net)
+        halting::agreed(self.answers.values(), self.needed).map(|position| self.opening + position.net)
     }
 
     /// Those who have not answered, or everyone if the answers differ.
@@ -88,7 +98,7 @@ impl Departures {
         for (member, since) in charter.halted() {
             for ward in (0..charter.wards.len()).map(WardId::at) {
                 let due = turn.now + WARD_PACE * (1 + u32::from(ward.0));
-                let poll = Poll { opening: 0, answers: BTreeMap::new(), due, tries: 0 };
+                let poll = Poll { opening: 0, answers: BTreeMap::new(), needed: AGREEING_MIN, due, tries: 0 };
                 let poll = self.0.entry((member, since, ward)).or_insert(poll);
                 if ward == charter.member(member).ward {
                     poll.opening = charter.opening_balance(member);
@@ -105,7 +115,8 @@ impl Departures {
         answer: NetPosition,
     ) {
         let is_seated = || turn.charter.ward(poll.2).seats.contains(&relay);
-        if let Some(poll) = self.0.get_mut(&poll).filter(|it| it.agreed().is_none() && is_seated())
+        let is_wanted = |it: &Poll| it.agreed().is_none() || !it.answers.contains_key(&relay);
+        if let Some(poll) = self.0.get_mut(&poll).filter(|it| is_wanted(it) && is_seated())
             && poll.answers.insert(relay, answer) != Some(answer)
         {
             // The longest waits are for a ward in which nothing changes.
@@ -160,6 +171,25 @@ impl Departures {
         self.0.retain(|&(of, ..), _| of != member);
         self.follow(turn);
         Err(FallError::BelowLimit { name, debt })
+    }
+
+    /// Lets an account be closed only if the amount is known to be its balance for good. If not, the asking goes on.
+    pub fn allow_closure(&mut self, turn: &Turn, closure: &Closure) -> Result<(), ClosureError> {
+        let &Closure { member, since, amount, .. } = closure;
+        let settled = Some(Departure::Settled { balance: amount.into() });
+        match self.of(member) {
+            Some(Departure::Settled { balance }) if balance != amount.into() => {
+                return Err(ClosureError::OtherBalance);
+            }
+            Some(Departure::Settled { .. }) => {}
+            _ => return Err(ClosureError::Checking),
+        }
+        let own = self
+            .0
+            .get_mut(&(member, since, turn.charter.member(member).ward))
+            .ok_or(ClosureError::Checking)?;
+        (own.needed, own.due) = (AGREEING_TO_CLOSE, own.due.min(turn.now + WARD_PACE));
+        (self.of(member) == settled).then_some(()).ok_or(ClosureError::Checking)
     }
 
     /// `None` unless the member is [halted](harrow_charter::Charter::halted).

@@ -4,8 +4,8 @@ use alloc::vec::Vec;
 
 use harrow_charter::stewardship::{Amendment, Change, Membership, NewRelay};
 use harrow_charter::{Charter, QUORUM, RelayId, SEATS, WardId};
+use harrow_ledger::halting::AGREEING_MIN;
 
-use super::departures::AGREEING_MIN;
 use super::reports::Reports;
 use crate::curbs::Class;
 use crate::message::Recovery;
@@ -121,6 +121,8 @@ pub(super) fn wards_concerned(change: &Change, charter: &Charter) -> Vec<WardId>
         | Change::Rename { member, .. }
         | Change::Membership { member, .. } => [charter.member(member).ward].into(),
         Change::Reassign { from, to } => [from, to].map(|it| charter.member(it).ward).into(),
+        Change::Close { ref closure, .. } => closure.postings().map(|it| charter.member(it.0).ward).into(),
+        Change::Relocate { handset, .. } => [charter.member(charter.handset(handset).members[0]).ward].into(),
         Change::MakeRoom { ward, .. } => [ward].into(),
         Change::AddRelay(_) | Change::HandOver(_) | Change::Deputy(_) | Change::Lapse => {
             deciding_ward(charter).into_iter().collect()

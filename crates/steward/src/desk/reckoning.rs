@@ -75,8 +75,15 @@ impl Audit {
         self
     }
 
-    /// Leaves the payments that are stamped in this span to the next audit.
-    pub(super) fn without(mut self, span: RangeInclusive<Time>) -> Self {
+    /// Leaves the payments that are stamped in this span to the next audit, and the closures from its start on.
+    pub(super) fn without(mut self, span: RangeInclusive<Time>, charter: &Charter) -> Self {
+        let closures =
+            charter.closures().filter(|&(date_s, _)| Time::from_secs(date_s.into()) >= *span.start());
+        for (member, sum) in closures.flat_map(|(_, it)| it.postings()) {
+            for sums in [&mut self.balances, &mut self.brought_forward] {
+                *sums.entry(member).or_default() -= sum;
+            }
+        }
         let later = self.payments.extract_if(.., |it| span.contains(&it.at));
         later.for_each(|payment| payment.take_back(&mut self.balances));
         self

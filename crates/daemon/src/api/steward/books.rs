@@ -119,7 +119,7 @@ pub(super) async fn choose(caller: &Caller, choice: Choice) -> Result<Chosen, Pr
     }?;
     let rows = caller.handle.ask(|turn: Turn<Handset>| turn.store.table(PERIODS.prefix)).await??;
     let periods: BTreeMap<_, _> = PERIODS.load(&rows).map_err(StoreError::Unusable)?;
-    let books = Books::until(&audit, periods.into_values().collect(), caller.charter().opening_balances());
+    let books = Books::until(&audit, periods.into_values().collect(), &caller.charter());
     Ok(Chosen { audit, books, dates, almanac })
 }
 

@@ -74,7 +74,7 @@ pub(super) async fn list(caller: Caller, terms: Result<Query<Terms>, QueryReject
             Transaction::Totals(sums) if counts && sums.contains_key(&payee) => {
                 unseen.extend(sums.keys().copied())
             }
-            Transaction::Totals(_) | Transaction::Opening(_) => {}
+            Transaction::Totals(_) | Transaction::Opening(_) | Transaction::Closure(_) => {}
         }
     }
     // An admission bears no date, so whoever was not on the founding's list is taken to have joined as they began to trade.

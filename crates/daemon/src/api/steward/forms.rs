@@ -182,7 +182,7 @@ impl Overview {
 pub struct Entry {
     pub number: u32,
     /// `admit`, `limit`, `freeze`, `thaw`, `move`, `replace`, `join`, `room`, `add-relay`, `leaving`, `left`,
-    /// `stay`, `hand-over`, `deputy`, `dismiss`, `rename`, `opening` or `lapse`.
+    /// `stay`, `hand-over`, `deputy`, `dismiss`, `rename`, `opening`, `close`, `relocate` or `lapse`.
     pub kind: String,
     /// The member, the relay or the spot.
     pub name: String,
@@ -190,6 +190,9 @@ pub struct Entry {
     /// The opening balance that it gives them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub opening: Option<i128>,
+    /// Of `close`: whom the balance went to, and how much that was.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heir: Option<Heir>,
     /// How many vacancies were made.
     pub count: Option<u16>,
     /// How many of the seven witnesses have said that they hold it.
@@ -197,6 +200,12 @@ pub struct Entry {
     pub in_force: bool,
     /// Until then, what it waits for, as a sentence.
     pub waiting: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Heir {
+    pub member: String,
+    pub amount: u64,
 }
 
 impl Entry {
@@ -232,6 +241,8 @@ impl Entry {
             },
             Change::Deputy(Some(ref to)) => ("deputy", appointee(to.handset), None),
             Change::Deputy(None) => ("dismiss", "the deputy", None),
+            Change::Close { ref closure, .. } => ("close", name(closure.member), None),
+            Change::Relocate { handset, .. } => ("relocate", name(charter.handset(handset).members[0]), None),
             Change::Lapse => ("lapse", "a lost amendment", None),
             Change::Rename { ref name, .. } => ("rename", name.as_str(), None),
             Change::HandOver(ref to) => ("hand-over", appointee(to.handset), None),
@@ -239,11 +250,18 @@ impl Entry {
         let count = if let Change::MakeRoom { count, .. } = amendment.change { Some(count) } else { None };
         let desk::Progress { witnesses, is_in_force: in_force, wait } = holdings.progress(amendment);
         let limit = limit.map(|limit| limit.hundredths());
+        let heir = match &amendment.change {
+            Change::Close { closure: it, .. } => {
+                Some(Heir { member: charter.member(it.heir).name.into(), amount: it.amount.hundredths() })
+            }
+            _ => None,
+        };
         Self {
             number: amendment.number,
             kind: kind.into(),
             name: name.into(),
             limit,
+            heir,
             opening: (given != 0).then_some(given),
             count,
             witnesses,

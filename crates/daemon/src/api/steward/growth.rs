@@ -52,11 +52,20 @@ pub struct Leave {
     pub leaving: bool,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Relocation {
+    /// Any member of the household.
+    pub member: String,
+    pub home: String,
+}
+
 pub(super) fn routes() -> ApiRouter<Arc<Household>> {
     ApiRouter::new()
         .api_route("/v1/steward/room", post(make_room))
         .api_route("/v1/steward/join", post(join))
         .api_route("/v1/steward/add-relay", post(add_relay))
+        .api_route("/v1/steward/relocate", post(relocate))
         .api_route("/v1/steward/leave", post(leave))
 }
 
@@ -106,6 +115,17 @@ async fn add_relay(steward: Steward, form: Form<Roof>) -> Reply<forms::Entry> {
     let relay = NewRelay::estimate(name, (x_km, y_km), slip("card", &card)?, &steward.draft().await?);
     steward
         .amend_and_wait(Change::AddRelay(relay.ok_or_else(|| problem(AmendmentError::NoSpareRelay.into()))?))
+        .await
+}
+
+async fn relocate(steward: Steward, form: Form<Relocation>) -> Reply<forms::Entry> {
+    let Json(Relocation { member, home }) = form?;
+    let (member, charter) = (steward.present_member(&member).await?, steward.draft().await?);
+    steward
+        .amend(Change::Relocate {
+            handset: charter.member(member).handset,
+            home: home_named(&charter, &home)?,
+        })
         .await
 }
 

@@ -2,6 +2,7 @@
 
 mod admitting;
 pub mod books;
+pub mod closing;
 pub mod dues;
 pub mod forms;
 pub mod growth;
@@ -74,6 +75,7 @@ pub fn routes() -> ApiRouter<Arc<Household>> {
         .api_route("/v1/steward/opening", post(admitting::reassign))
         .merge(super::names::routes())
         .merge(books::routes())
+        .merge(closing::routes())
         .merge(records::routes())
         .merge(succession::routes())
         .merge(growth::routes())
@@ -286,6 +288,7 @@ fn problem(error: TaskError) -> Problem {
         | TaskError::NoticeWaiting
         | TaskError::NoDate
         | TaskError::Fall(_)
+        | TaskError::Closure(_)
         | TaskError::NotAtZero => (StatusCode::CONFLICT, ""),
         TaskError::BadNotice => (StatusCode::UNPROCESSABLE_ENTITY, "body: "),
         TaskError::Amendment(
