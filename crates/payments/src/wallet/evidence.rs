@@ -122,7 +122,7 @@ impl Evidence {
     pub fn handle_timeout(&mut self, turn: &mut Turn, member: MemberId, bustle: &Bustle) {
         let shortfall = bustle.lane(turn.charter.member(member).ward).shortfall(turn.now);
         let longest = PROOF_WAIT * bustle.is_at_market(turn).into();
-        self.waits = (longest.mul_f32(shortfall), longest.mul_f32(bustle.crowding(turn.now)));
+        self.waits = (longest.mul_f32(shortfall * shortfall), longest.mul_f32(bustle.crowding(turn.now)));
         self.lacking = self.lacking.map(|(since, until)| (since, until.filter(|&it| turn.now < it)));
         self.vouchers.handle_timeout(turn, member);
     }
