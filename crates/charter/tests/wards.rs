@@ -119,6 +119,17 @@ fn a_crowded_stretch_is_shared_between_neighbours_before_a_ward_is_added() {
     assert!(wards.iter().all(|ward| ward.members.len() <= 1000));
 }
 
+/// Two villages of 800 are 18 km apart, and the market is in the first. A farm lies beyond the second.
+#[test]
+fn a_stray_farm_gets_a_ward_of_its_own_and_does_not_draw_a_villages_seats_away_from_the_market() {
+    let mut valley = Valley::new(&row(61, 0.5), &[(0.1, 0.0), (18.1, 0.0), (26.1, 0.0)], &[(0.0, 0.1)]);
+    let villages = Vec::from_iter(valley.homes[..2].iter().copied().cycle().take(1600));
+    valley.homes.extend(villages);
+    let wards = valley.wards();
+    let ward_of = |member| wards.iter().find(|it| it.members.contains(&MemberId(member))).unwrap();
+    assert_eq!((ward_of(2).members.len(), ward_of(1).seats[0]), (1, RelayId(25)));
+}
+
 #[test]
 fn a_far_village_is_witnessed_from_the_side_of_the_market() {
     let valley = Valley::new(&row(61, 0.5), &[(20.1, 0.0)], &[(0.0, 0.1)]);

@@ -123,13 +123,13 @@ fn sweep(seating: &Seating, candidates: &[Candidate], homes: &[&Home]) -> Vec<Dr
                 while let Some(&(home, cost)) = open.next() {
                     ward.homes.insert(home);
                     (members, spent) = (members + homes[home].members.len(), spent + cost - least[home]);
-                    // A ward takes every home that it has room for. From there on, it may stop at any.
-                    let has_room = |next: usize| seating.overload(members + homes[next].members.len()) == 1.0;
-                    if open.peek().is_some_and(|next| has_room(next.0)) {
+                    // A ward takes every home that makes it no dearer, and may stop at any other.
+                    let weight_with = |next: usize| seating.weight(members + homes[next].members.len());
+                    if open.peek().is_some_and(|next| weight_with(next.0) == seating.weight(members)) {
                         continue;
                     }
                     let (covered, estimate) =
-                        (covered | &ward.homes, spent + candidate.cost * seating.overload(members));
+                        (covered | &ward.homes, spent + candidate.cost * seating.weight(members));
                     let next = &mut waiting[covered.zeroes().next().unwrap_or(homes.len())];
                     if next.get(&covered).is_none_or(|rival| estimate < rival.estimate) {
                         let wards = drawing.wards.iter().chain([&ward]).cloned().collect();
@@ -149,8 +149,8 @@ fn rebalance(seating: &Seating, wards: &mut Vec<Draft>, homes: &[&Home]) {
         wards.iter_mut().for_each(|ward| ward.homes.remove(place));
         let added = |(ward, cost): &(&mut Draft, &f32)| {
             let members: usize = ward.homes.ones().map(|other| homes[other].members.len()).sum();
-            let overload = seating.overload(members + home.members.len()) - seating.overload(members);
-            seating.home_cost(&ward.seats, home) + *cost * overload
+            let heavier = seating.weight(members + home.members.len()) - seating.weight(members);
+            seating.home_cost(&ward.seats, home) + *cost * heavier
         };
         let allowed = wards.iter_mut().zip(&costs).filter(|(ward, _)| home.admits(&ward.seats));
         let (best, _) = allowed.min_by(|a, b| added(a).total_cmp(&added(b))).expect("every home is covered");

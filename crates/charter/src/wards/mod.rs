@@ -1,7 +1,7 @@
 //! Which seven relays witness for whom.
 //!
-//! A ward costs one batch every half minute of a market, whatever its size. So the best drawing has
-//! few wards, with seats that stand as near the market as the rule allows and hear each other well.
+//! A ward costs one batch every half minute of a market, unless it is tiny. So the best drawing has
+//! few busy wards, with seats that stand as near the market as the rule allows and hear each other well.
 //! But a ward has one channel for its orders and seven relays for its votes, so none may be too large.
 //! `ways` prices the air, `seating` picks the best seven out of a pool of relays, and `cover` picks
 //! the cheapest sevens that leave no home out. A ward with `weak_links` then takes dearer seats that have none, if there are any.

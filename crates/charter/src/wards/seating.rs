@@ -38,6 +38,10 @@ const STARTS: usize = 3;
 /// The members whose rush one ward can carry. Its cost rises with the cube of any more, so a ward that would be
 /// a quarter larger is split if its neighbours cannot take the excess.
 const MEMBERS_CARRIED: usize = 870;
+/// A ward of a few members seldom has a batch. It costs this share of a busy one in upkeep, and another whole for so many members.
+/// So a stray hamlet gets a ward of its own, if that frees a large one to sit better. See `journal/hard-valleys.md`.
+const IDLE_SHARE: f32 = 0.2;
+const MEMBERS_BUSY: f32 = 220.0;
 
 pub struct Seating<'a> {
     ways: &'a Ways<'a>,
@@ -45,6 +49,8 @@ pub struct Seating<'a> {
     from_market: Vec<f32>,
     from_homes: Vec<OnceCell<Vec<f32>>>,
     members_carried: usize,
+    /// Whether the market is too large for one ward. If not, upkeep is most of any ward's cost.
+    has_rush: bool,
 }
 
 impl<'a> Seating<'a> {
@@ -56,13 +62,16 @@ impl<'a> Seating<'a> {
         // There is no rush without a market, and more wards are no help once every relay has a seat.
         let members_carried =
             market.map_or(members, |_| MEMBERS_CARRIED.max(members * SEATS / ways.relays()));
-        Self { ways, from_market, from_homes: vec![OnceCell::new(); ways.sites()], members_carried }
+        let from_homes = vec![OnceCell::new(); ways.sites()];
+        Self { ways, from_market, from_homes, members_carried, has_rush: members > members_carried }
     }
 
-    /// The factor by which so many members make a ward dearer. It is 1 for as many as it can carry.
-    pub fn overload(&self, members: usize) -> f32 {
+    /// The factor by which so many members make a ward dearer. It is 1 from as many as fill every batch interval, up to as many
+    /// as it can carry.
+    pub fn weight(&self, members: usize) -> f32 {
         let load = (members as f32 / self.members_carried as f32).max(1.0);
-        load * load * load
+        let use_made = if self.has_rush { IDLE_SHARE + members as f32 / MEMBERS_BUSY } else { 1.0 };
+        load * load * load * use_made.min(1.0)
     }
 
     fn market_cost(&self, relay: usize) -> f32 {
