@@ -230,7 +230,6 @@ impl Votes {
         self.guests.forget(batch);
         self.gathering.stand_down(batch);
         tally.votes.keys().for_each(|&voter| me.note_life(turn.now, voter));
-        self.lobby.hear_end(batch);
         let rumour = self.hearsay.rumour(turn.now, batch);
         if tally.votes.len() < QUORUM {
             (rumour.ask_at, rumour.fruitless) = (None, Some(tally));

@@ -1,39 +1,27 @@
-//! Where batches wait for the ward to have airtime. A tour among dry witnesses costs several times as much, since no
-//! step is followed in time and each is sent again. So a dry ward makes one tour at a time, and rests after each.
+//! Where batches wait for the ward to have airtime. Among dry witnesses a vote collection costs several times as much, since
+//! no step is followed in time and each is sent again. Every step says how much its voters have, so a seat begins
+//! the next only once they should have earned enough. A market's batches pass, since their aggregators are paced by the same figure.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use core::cmp::Reverse;
 
 use harrow_base::{Duration, Time};
-use rand::Rng;
+use harrow_charter::Address;
 
 use super::Votes;
+use crate::message::Spare;
 use crate::papers::{Order, Reference};
 use crate::turn::Turn;
 use crate::witness::Events;
 use crate::witness::replica::{Replica, TOUR_TIME};
 
 const WAITING_MAX: usize = 64;
-const LOOK: Duration = Duration::from_secs(4);
-/// Every seat finds the ward free at the same moment. So a batch that has had to wait leaves at one look in so many.
-const LOOKS_PER_LOT: u32 = 6;
-/// A dry ward begins a tour only while it knows of none under way, and none has begun for this long. `journal/dry-wards.md`
-/// has the trials behind all of these.
-const REST: Duration = Duration::from_secs(45);
-/// When airtime comes back, it goes on so with shorter rests, for this long and until its backlog has gone. Otherwise
-/// every lobby would empty at once.
-const CAREFUL_SPELL: Duration = Duration::from_secs(300);
-const SHORT_REST: Duration = Duration::from_secs(20);
-/// A tour that has not been heard of for this long is lost.
-const TOUR_SILENCE: Duration = Duration::from_secs(300);
-/// Where a market's worth of orders is waiting behind it, it is more likely that its seal went unheard.
-const CROWDED_ORDERS: usize = 48;
-const CROWDED_SILENCE: Duration = Duration::from_secs(60);
-/// A seat that is always hearing of others' tours still begins one this often.
-const REST_MAX: Duration = Duration::from_secs(900);
-/// The fullest batch goes first, but one in so many is the oldest.
-const OLDEST_ONE_IN: u32 = 4;
+/// Every seat finds the ward free at the same moment, so each looks only about this often.
+const LOOK: Duration = Duration::from_secs(8);
+/// What every voter should have in hand. From 2.5 to 4.7 s did as well as each other: `journal/market-storms.md`.
+const SPARE_MIN: Duration = Duration::from_millis(3500);
+/// The largest batch goes first, and one that has waited this long counts double.
+const AGEING: Duration = Duration::from_secs(600);
 /// A ballot has one order, and counts as so many. It has cost an inquiry, which a rival's opening undoes if it waits.
 const BALLOT_WORTH: usize = 8;
 /// By then its payers have tried again in some other batch.
@@ -44,13 +32,8 @@ pub struct Lobby {
     /// When each came.
     waiting: BTreeMap<Reference, Time>,
     look_at: Time,
-    departures: u32,
-    /// When each tour was last heard of.
-    under_way: BTreeMap<Reference, Time>,
-    /// When a new one was, and when this seat last began one.
-    stirred_at: Time,
-    began_at: Time,
-    careful_until: Time,
+    /// When the latest voters should have [`SPARE_MIN`] again.
+    rested_at: Time,
     /// When the peers were asked whether they are in reach, for the sake of those that wait.
     asked_at: Option<Time>,
 }
@@ -61,19 +44,15 @@ impl Lobby {
     }
 
     pub fn admit(&mut self, now: Time, batch: Reference) {
-        if self.waiting.is_empty() {
-            self.look_at = now;
-        }
+        self.look_at = now;
         if self.waiting.len() < WAITING_MAX {
             self.waiting.entry(batch).or_insert(now);
         }
     }
 
-    pub fn hear_of_tour(&mut self, now: Time, batch: Reference) {
-        self.under_way.retain(|_, heard| now.since(*heard) < TOUR_SILENCE);
-        if self.under_way.len() < WAITING_MAX && self.under_way.insert(batch, now).is_none() {
-            self.stirred_at = now;
-        }
+    pub fn hear_spare(&mut self, turn: &Turn, spare: Spare) {
+        let rest = SPARE_MIN.saturating_sub(spare.at_least()).div_f64(turn.charter.band.duty_cycle);
+        self.rested_at = self.rested_at.max(turn.now + rest);
     }
 
     /// A peer has said that it is in reach, which may make five.
@@ -81,10 +60,6 @@ impl Lobby {
         if self.asked_at.is_some() {
             self.look_at = now;
         }
-    }
-
-    pub fn hear_end(&mut self, batch: Reference) {
-        self.under_way.remove(&batch);
     }
 
     /// Whether too few seats may be in reach for any tour. If they stay silent, the batches are dropped: their payers may
@@ -108,65 +83,45 @@ impl Lobby {
         }
         since.is_some()
     }
-
-    fn is_careful(&self, now: Time) -> bool {
-        now < self.careful_until || self.waiting.values().any(|&came| now.since(came) > REST)
-    }
-
-    fn has_rested(&self, now: Time, is_dry: bool, orders_waiting: usize) -> bool {
-        let (rest, silence) = match is_dry {
-            false => (SHORT_REST, TOUR_TIME),
-            true if orders_waiting >= CROWDED_ORDERS => (REST, CROWDED_SILENCE),
-            true => (REST, TOUR_SILENCE),
-        };
-        self.under_way.values().all(|&heard| now.since(heard) >= silence)
-            && now.since(self.stirred_at.max(self.began_at)) >= rest
-            || now.since(self.began_at) >= REST_MAX
-    }
 }
 
 impl Votes {
+    /// Begins one batch, if the ward can afford it.
     pub fn tend_lobby(&mut self, turn: &mut Turn, me: &mut Replica) -> Events {
         if self.lobby.due().is_none_or(|due| due > turn.now) {
             return Vec::new();
         }
         self.lobby.look_at = turn.after_about(LOOK);
-        let is_dry = me.is_ward_dry(turn);
-        if is_dry {
-            self.lobby.careful_until = turn.now + CAREFUL_SPELL;
-        }
-        let batches = self.lobby.waiting.keys().filter_map(|&batch| self.hearsay.submission(batch));
-        let orders = batches.map(|(it, _)| it.batch.orders.len()).sum();
         if turn.is_dry() || self.lobby.awaits_quorum(turn, me) {
             return Vec::new();
         }
-        let is_resting = self.lobby.is_careful(turn.now) && !self.lobby.has_rested(turn.now, is_dry, orders);
-        let is_oldests_turn = self.lobby.departures.is_multiple_of(OLDEST_ONE_IN);
-        let is_lying = me.core.is_lying();
         let rank = |(batch, came): (&Reference, &Time)| {
-            let batch = &self.hearsay.submission(*batch)?.0.batch;
+            let (batch, waited) = (&self.hearsay.submission(*batch)?.0.batch, turn.now.since(*came));
             // Only a tour can tell a payer that the books are closed on their number.
+            let books = me.core.books();
             let is_open = |order: &&Order| {
-                is_lying
-                    || !(me.core.books().open_from(order.payer)..me.core.books().account(order.payer).next)
-                        .contains(&order.seq)
+                me.core.is_lying()
+                    || !(books.open_from(order.payer)..books.account(order.payer).next).contains(&order.seq)
             };
-            let open = batch.orders.iter().filter(is_open);
-            let worth = open.count() * if batch.round > 0 { BALLOT_WORTH } else { 1 };
-            let size = worth.checked_ilog2().filter(|_| turn.now.since(*came) < WAIT_MAX)?;
-            Some((if is_oldests_turn { 0 } else { size }, Reverse(*came)))
+            let worth =
+                batch.orders.iter().filter(is_open).count() * if batch.round > 0 { BALLOT_WORTH } else { 1 };
+            (worth > 0 && waited < WAIT_MAX).then(|| (waited + AGEING) * worth as u32)
         };
         self.lobby.waiting.retain(|batch, came| rank((batch, came)).is_some());
-        let has_lot = turn.dice.random_ratio(1, LOOKS_PER_LOT);
-        let is_free = |&(&batch, &came): &(&Reference, &Time)| {
-            let is_its_turn = !is_resting && (has_lot || turn.now.since(came) < LOOK * 2);
-            self.is_paced(turn, me, batch)
-                || is_its_turn && (self.means.may_overdraw(turn.now) || self.can_afford(turn, me, batch))
-        };
-        let free = self.lobby.waiting.iter().filter(is_free);
+        // Relays that are idle, as after a start, may spend what they earn.
+        let is_rested = turn.now >= self.lobby.rested_at || !turn.is_queueing() && !me.is_ward_dry(turn);
+        let free =
+            self.lobby.waiting.iter().filter(|&(&batch, _)| is_rested || self.is_paced(turn, me, batch));
         let Some((&batch, _)) = free.max_by_key(|&it| rank(it)) else { return Vec::new() };
         self.lobby.waiting.remove(&batch);
-        (self.lobby.began_at, self.lobby.departures) = (turn.now, self.lobby.departures.wrapping_add(1));
         self.set_out(turn, me, batch)
+    }
+
+    fn is_paced(&self, turn: &Turn, me: &Replica, batch: Reference) -> bool {
+        let market = turn.charter.ward(me.ward).market;
+        self.hearsay.submission(batch).is_some_and(|(submission, clerk)| {
+            submission.batch.is_from_market()
+                && matches!(*clerk, Address::HandsetAt { near, .. } if Some(near) == market)
+        })
     }
 }

@@ -166,10 +166,7 @@ impl Votes {
         step.tally.votes.keys().for_each(|&voter| me.note_life(turn.now, voter));
         self.guests.hear_step(&step);
         self.gathering.stand_down(batch);
-        self.note_means(turn, me, &step);
-        if self.hearsay.certificate(batch, me.core.books()).is_none() {
-            self.lobby.hear_of_tour(turn.now, batch);
-        }
+        self.lobby.hear_spare(turn, step.spare);
         let place = step.takers.iter().position(|&seat| seat == me.seat);
         // A step that is said again because its follower was not heard must not start a second branch.
         let is_stale = self.laps.hear_progress(turn.now, batch, step.trip, step.progress());
@@ -270,7 +267,7 @@ impl Votes {
         if me.is_awake() {
             step.spare = step.spare.min(Spare::of(turn.carrier.reserve()));
         }
-        self.note_means(turn, me, &step);
+        self.lobby.hear_spare(turn, step.spare);
         if self.laps.is_ahead(turn.now, batch, step.trip, step.progress()) || is_handed_back {
             events.extend(self.pass_tour(turn, me, step));
         }
@@ -368,7 +365,6 @@ impl Votes {
             return self.hear_seal(turn, me, None, batch, step.tally);
         };
         self.hearsay.note_tour(turn, batch, Seats::default());
-        self.lobby.hear_of_tour(turn.now, batch);
         // A seat that cannot vote would take the step out of the hands of a slower one that can.
         let may_take = |&seat: &Seat| seat == next || !me.is_waking(turn.now, seat);
         step.takers = me.topology.takers(me.seat, &ranked.into_iter().filter(may_take).collect::<Vec<_>>());
