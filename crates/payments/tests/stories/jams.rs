@@ -106,8 +106,6 @@ fn old_disk_among_busy_relays(disk: Disk, lost_for_s: u64) -> Exchange {
 fn an_old_disk_catches_up_though_the_relays_are_never_idle() {
     let mut exchange = old_disk_among_busy_relays(first_disk(ANN), HOUR);
     exchange.wait_s(HOUR);
-    assert!(!exchange.is_balance_checked(handset(ANN), ANN));
-    exchange.wait_s(10 * HOUR);
     assert_eq!((exchange.balance(ANN), exchange.is_balance_checked(handset(ANN), ANN)), (-800, true));
 }
 
