@@ -116,9 +116,6 @@ pub mod carrying {
     pub const PRESENCE_SPAN: Duration = Duration::from_secs(1200);
     /// The same for one who was paid there. A quiet stall makes a sale or two an hour.
     pub const STALL_SPAN: Duration = Duration::from_secs(7200);
-    /// How many of a stallholder's village would pass on a text that was tried in its time slot, and over what span.
-    pub const STALL_BRINGERS: f32 = 8.0;
-    pub const STALL_SPREAD: Duration = Duration::from_secs(120);
     /// Long enough for a newcomer to be sure of its place.
     pub const SETTLING: Duration = Duration::from_secs(8);
     /// How many of a village's handsets may answer each time that a question is asked. A third of them are in earshot.

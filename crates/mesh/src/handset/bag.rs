@@ -79,8 +79,7 @@ impl Bag {
         self.bringers.iter().rev().take(count).map(|(digest, _)| *digest).collect()
     }
 
-    /// Returns the copy that this makes needless.
-    pub fn note(&mut self, digest: Digest, fate: Fate) -> Option<Piece> {
+    pub fn note(&mut self, digest: Digest, fate: Fate) {
         let place = self.fated.iter().rposition(|known| *known == digest);
         if place.is_none_or(|place| self.fates[place] != Fate::Done) {
             if let Some(place) = place.or((self.fates.len() == FATES_MAX).then_some(0)) {
@@ -90,9 +89,11 @@ impl Bag {
             self.fated.push_back(digest);
             self.fates.push_back(fate);
         }
-        let place = self.copies.iter().rposition(|copy| copy.digest == digest)?;
-        self.copies[place].stage = Stage::Kept;
-        (fate == Fate::Done).then(|| self.copies.remove(place).piece)
+        match self.copies.iter().rposition(|copy| copy.digest == digest) {
+            Some(place) if fate == Fate::Done => _ = self.copies.remove(place),
+            Some(place) => self.copies[place].stage = Stage::Kept,
+            None => {}
+        }
     }
 
     pub fn keep(&mut self, now: Time, origin: Stop, piece: &Piece, digest: Digest, lot: u16) {

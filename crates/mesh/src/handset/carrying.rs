@@ -220,8 +220,7 @@ impl Handset {
         }
     }
 
-    /// A handset at this spot has said a summary.
-    pub(super) fn hear_summary(&mut self, now: Time, spot: SiteId, piece: &Piece) {
+    pub(super) fn hear_summary(&mut self, now: Time, piece: &Piece) {
         let is_ours =
             matches!(piece.to, End::Around(it) if Some(self.core.atlas.village(it.spot)) == self.village);
         match (Summary::parse(&piece.bytes), piece.from.pocket()) {
@@ -236,7 +235,7 @@ impl Handset {
             (Ok(Summary::Report { tried, done }), _) => {
                 self.let_go_of(now, &tried, &done);
                 if is_ours {
-                    self.hear_report(now, spot, &tried, &done);
+                    self.hear_report(now, &tried, &done);
                 }
             }
             _ => {}
@@ -295,7 +294,7 @@ impl Handset {
         self.core.custody.let_go(|held| held.piece.is_mail() && done.contains(&held.digest()));
     }
 
-    fn hear_report(&mut self, now: Time, spot: SiteId, tried: &[Digest], done: &[Digest]) {
+    fn hear_report(&mut self, now: Time, tried: &[Digest], done: &[Digest]) {
         // Whoever told the village first tells the relay too.
         self.core.custody.waiting.retain(|held| match (held.piece.to, held.summary()) {
             (End::Relay(_), Some(Summary::Report { tried, done: ours })) if held.due > now => {
@@ -309,7 +308,6 @@ impl Handset {
             else {
                 return held.own
                     || held.sendings > 0
-                    || self.presence.keeps_stall(held.piece.to)
                     || !(held.piece.is_shared() && tried.contains(&held.digest()));
             };
             ours.retain(|digest| !tried.contains(digest) && !done.contains(digest));
@@ -322,15 +320,6 @@ impl Handset {
             let fate = self.bag.fate(now, digest).unwrap_or(Fate::Tried(now - TRIED_MEMORY / 2));
             self.bag.note(digest, fate);
         }
-        let is_from_afar = done.len() == 1 && spot != self.locator.place().spot && !self.was_in_crowd(now);
-        for &digest in done {
-            // Its sender may have missed a report from another spot, so one of its neighbours repeats it.
-            if let Some(piece) = self.bag.note(digest, Fate::Done).filter(|_| is_from_afar)
-                && piece.from.home(&self.core.atlas) == Some(self.locator.place())
-                && let Some(wait) = self.turn_to_help(self.locator.place(), piece.gist() as u32, true)
-            {
-                self.report(now, wait, self.village_end(), &[], &[digest]);
-            }
-        }
+        done.iter().for_each(|&digest| self.bag.note(digest, Fate::Done));
     }
 }

@@ -13,9 +13,7 @@ use super::bag::Fate;
 use super::{Handset, Name};
 use crate::channels::COMMON;
 use crate::hop::{Held, Lodging};
-use crate::parameters::carrying::{
-    BROUGHT_LIFE, OUTSKIRTS_BRINGERS, STALL_BRINGERS, STALL_SPREAD, TASK_LIFE,
-};
+use crate::parameters::carrying::{OUTSKIRTS_BRINGERS, TASK_LIFE};
 use crate::parameters::forwarding::{
     CANDIDATES, DIRECT_CHANCE_MIN, FAINT_MARGIN_DB, HELPED_CHANCE_MIN, SLOT, SLOTS_AHEAD, SLOTS_FIRST,
     SURE_CHANCE,
@@ -147,14 +145,20 @@ impl Handset {
         let helps = atlas.relay_at(speaker.site()).filter(|_| hop == Hop::Pocket);
         let chance_from = |site| atlas.chance(site, home.spot, Sf7);
         let is_tried = is_in_slot || speaker.site() == home.spot;
-        let is_bridge = || {
-            chance_from(speaker.site()) < DIRECT_CHANCE_MIN
-                && chance_from(here) > 2.0 * chance_from(speaker.site()) + HELPED_CHANCE_MIN
+        // The survey may be wrong about the speaker's link. So its last try is passed on from any other spot that may reach the reader.
+        let is_bridge = || match copy.piece.sharing {
+            Sharing::Carry
+                if helps.is_none() && speaker.site() != here && chance_from(here) > DIRECT_CHANCE_MIN =>
+            {
+                true
+            }
+            _ => {
+                chance_from(speaker.site()) < DIRECT_CHANCE_MIN
+                    && chance_from(here) > 2.0 * chance_from(speaker.site()) + HELPED_CHANCE_MIN
+            }
         };
         let is_nearer = !is_tried && (here == home.spot || is_bridge());
-        // A newcomer has yet to learn who keeps a stall, and is therefore in no time slot.
-        let is_for_stall = is_in_slot && self.presence.keeps_stall(copy.piece.to);
-        if !is_nearer && !is_for_stall {
+        if !is_nearer {
             self.core.custody.waiting.retain(|held| held.own || held.sendings > 0 || held.digest() != digest);
         }
         if speaker.site() == home.spot {
@@ -186,11 +190,6 @@ impl Handset {
             let is_stranger = !self.is_neighbour(End::Pocket(speaker.pocket().unwrap_or(reader), home));
             if fate == Some(Fate::Done) || is_stranger {
                 self.confirm(now, u8::from(fate.is_some() && is_stranger), digest);
-            }
-            // Only part of a village is in the square, so one lot often has no winner there. Each try draws another.
-            if is_for_stall && fate != Some(Fate::Done) && is_for_us && self.is_among(STALL_BRINGERS) {
-                let from = now + self.core.jitter(STALL_SPREAD);
-                self.forward(now, from..now + BROUGHT_LIFE, Held { lodging: Lodging::Elsewhere, ..copy });
             }
         } else if let Some(wait) = self.turn_to_help(home, receipt.0.into(), is_faint) {
             if fate == Some(Fate::Done) {

@@ -468,19 +468,6 @@ fn a_stallholder_is_not_looked_for_in_a_corner() {
     assert!(letters(valley, SHOPPERS).iter().all(|frame| frame.tuning.channel == 0));
 }
 
-#[test]
-fn a_text_that_a_newcomer_tries_in_a_stallholders_corner_is_passed_on_by_those_who_know_the_stall() {
-    let days = days(|valley| {
-        let [payer, payee] = [CALLERS.start, SHOPPER].map(|node| HandsetId::at(node - RELAYS));
-        valley.with(SHOPPER, |mesh, now| mesh.note_trade(now, true, false));
-        CALLERS.for_each(|node| _ = valley.with(node, |mesh, now| mesh.note_sale(now, payer, payee)));
-        write(valley, STAYER, SHOPPER);
-        walk(valley, WALKER, MARKET);
-        came_by_hand(valley, SHOPPER)
-    });
-    assert!(days >= 7, "{days}");
-}
-
 /// Its reader is off, so the square has no delivery to report.
 #[test]
 fn what_one_traveller_has_brought_is_not_brought_again_half_an_hour_later() {
