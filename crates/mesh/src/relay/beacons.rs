@@ -12,6 +12,7 @@ use crate::hop::Core;
 const SILENCE_MAX: Duration = Duration::from_secs(480);
 /// Hails are answered this often at most, at SF7, and less often in step with the airtime.
 const ANSWER_GAP: Duration = Duration::from_secs(60);
+const ANSWER_LIFE: Duration = Duration::from_secs(2);
 const ANSWERS_SAVED_MAX: u32 = 5;
 
 #[derive(Clone, Copy, Default)]
@@ -71,6 +72,13 @@ impl Beacons {
         let beacon = self.at(SpreadingFactor::Sf7);
         beacon.is_repeated = true;
         beacon.due = Some(beacon.due.map_or(at, |due| due.min(at)));
+    }
+
+    /// A handset listens for its answer only for a moment, so a slow one that has had to wait for airtime is not sent.
+    pub fn forget_hails(&mut self, now: Time) {
+        self.common[1..]
+            .iter_mut()
+            .for_each(|beacon| _ = beacon.hailed.take_if(|due| now.since(*due) > ANSWER_LIFE));
     }
 
     pub fn another_spoke(&mut self, sf: SpreadingFactor) {
