@@ -158,6 +158,10 @@ pub mod backpressure {
     pub const WAIT_MAX: Duration = Duration::from_secs(7 * 3600);
     /// How often mail that waits is considered again.
     pub const REVIEW: Duration = Duration::from_secs(240);
+    /// A text for a neighbour is tried in earshot for this long before it costs a busy relay anything,
+    pub const NEIGHBOUR_WAIT: Duration = Duration::from_secs(600);
+    /// and then about this often for as long as it waits.
+    pub const RETRY_MAX: Duration = Duration::from_secs(2700);
     /// One who has been in another village for less than this is taken to be passing through.
     pub const PASSAGE: Duration = Duration::from_secs(3600);
 }

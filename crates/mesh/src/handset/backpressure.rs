@@ -9,8 +9,10 @@ use super::Handset;
 use super::carrying::Stop;
 use crate::Port;
 use crate::airtime::Scarcity;
-use crate::hop::{Held, Lodging, patience};
-use crate::parameters::backpressure::{FAR_KM, JOURNEY_WAIT, PASSAGE, REVIEW, WAIT_MAX};
+use crate::hop::{Held, Lodging, Sending, patience};
+use crate::parameters::backpressure::{
+    FAR_KM, JOURNEY_WAIT, NEIGHBOUR_WAIT, PASSAGE, RETRY_MAX, REVIEW, WAIT_MAX,
+};
 use crate::parameters::forwarding::HELPED_CHANCE_MIN;
 use crate::route::Route;
 use crate::wire::{Hop, Sharing};
@@ -42,9 +44,7 @@ impl Handset {
 
     /// Word of a move costs the relays about as much as the parcels that it guides, and a shopper's is soon out of date.
     pub(super) fn keeps_move_quiet(&self, now: Time) -> bool {
-        let is_trade_on = self.trade_heard.is_some_and(|at| now.since(at) < PASSAGE);
-        self.is_passing_through(now)
-            || is_trade_on && self.square().is_some() && self.core.jams.is_market_large(now)
+        self.is_passing_through(now) || self.square().is_some() && self.core.jams.is_market_large(now)
     }
 
     /// Whether a text that goes by the market is kept from the relays meanwhile. Few still set out for one that is ebbing.
@@ -90,13 +90,28 @@ impl Handset {
                 if held.lodging != Lodging::None && (is_handed_over || !held.own) {
                     (held.own, held.stale) = (false, now);
                 }
-                REVIEW
+                if self.is_due_direct_try(now, held) {
+                    (held.pocket_misses, held.sendings, held.last) = (0, 0, None);
+                    patience::SLACK
+                } else {
+                    now.since(held.since).clamp(REVIEW / 4, REVIEW)
+                }
             }
             _ if is_by_market && now < from => from.since(now) * 3 / 2 + patience::SLACK,
             _ => return false,
         };
         held.put_off(now + pause / 2 + self.core.jitter(pause));
         true
+    }
+
+    /// A reader who is near may only have been listening elsewhere. So its writer tries it again, with exponential backoff.
+    fn is_due_direct_try(&self, now: Time, held: &Held) -> bool {
+        let is_near = self.journey.stop == Stop::Home && self.is_neighbour(held.piece.to)
+            || self.was_in_crowd(now) && self.is_reader_here(held);
+        let is_due = |last: Sending| {
+            now.since(last.ended) > (2 * last.ended.since(held.since)).clamp(REVIEW / 8, RETRY_MAX)
+        };
+        held.own && is_near && held.last.is_some_and(is_due)
     }
 
     /// Whether mail that has had its direct tries is kept from this relay.
@@ -115,6 +130,9 @@ impl Handset {
         let is_astray = !(held.own || self.journey.stop == Stop::Home && self.is_neighbour(held.piece.to));
         held.lodging == Lodging::Elsewhere
             || is_astray
+            || self.is_neighbour(held.piece.to)
+                && self.are_relays_needed(now, held)
+                && now.since(held.since) < NEIGHBOUR_WAIT
             || now.since(held.since) < WAIT_MAX
                 && if self.was_in_crowd(now) || self.journey.stop == Stop::Market {
                     has_backlog

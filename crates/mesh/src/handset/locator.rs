@@ -401,13 +401,11 @@ impl Locator {
         (search.listening, search.next) = (Some((sf, until)), until + pause + core.jitter(pause));
     }
 
-    pub fn is_word_due(&self, now: Time) -> bool {
-        self.tell_at.is_some_and(|at| at <= now)
-    }
-
     /// Leaves the network to think that the handset is where it was. If it goes back there, it has nothing to tell.
     pub fn put_off_word(&mut self, now: Time) {
-        (self.tell_at, self.is_away_untold) = (Some(now + CLUE_LIFE), true);
+        if self.tell_at.is_some_and(|at| at <= now) {
+            (self.tell_at, self.is_away_untold) = (Some(now + CLUE_LIFE), true);
+        }
     }
 
     pub fn tell_soon(&mut self, now: Time) {

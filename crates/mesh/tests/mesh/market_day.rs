@@ -484,6 +484,32 @@ fn what_one_traveller_has_brought_is_not_brought_again_half_an_hour_later() {
     assert!(days >= 7, "{days}");
 }
 
+/// The reader is back without a word, as after listening on another channel.
+#[test]
+fn a_neighbour_who_missed_the_first_tries_is_soon_tried_again_without_a_relay() {
+    for seed in 0..3 {
+        let valley = &mut large_market_day(seed);
+        valley.carry(WALKER, HOLLOW);
+        valley.send(STAYER, address(WALKER), Text, LETTER);
+        trade(valley, 20);
+        valley.carry(WALKER, EAST);
+        trade(valley, 300);
+        assert!(came_by_hand(valley, WALKER), "seed {seed}");
+    }
+}
+
+#[test]
+fn one_who_leaves_a_large_market_sends_it_no_word() {
+    let valley = &mut large_market_day(0);
+    valley.frames.clear();
+    walk(valley, FRIEND, EAST);
+    let frames = valley.frames.iter().filter(|(_, node, _)| *node == FRIEND);
+    let opened = frames.filter_map(|(at, _, frame)| wire::open(&valley.atlas, *at, &frame.bytes).ok());
+    let pieces = Vec::from_iter(opened.flat_map(|frame| frame.body.pieces));
+    assert!(pieces.iter().all(|(_, it)| !matches!(it.to, wire::End::Around(place) if place.spot == MARKET)));
+    assert_eq!(valley.with(FRIEND, |mesh, _| mesh.is_in_square()), Some(false));
+}
+
 #[test]
 fn a_handset_whose_owner_says_no_brings_nothing() {
     let days = days_by_hand(20, |valley| {
