@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use harrow_base::Duration;
 use harrow_base::bits::Reader;
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::{Batch, Order, Submission, Wire};
+use harrow_ledger::papers::{Batch, Order, Stamp, Submission, Tally, Wire};
 use harrow_payments::message::{Message, Queue};
 use harrow_payments::parts::Assembly;
 
@@ -162,4 +162,40 @@ fn a_payment_does_not_wait_for_the_certificate_of_the_one_before() {
 #[test]
 fn nor_is_it_offered_again_when_that_comes() {
     assert_eq!(second_payment_behind(0).1, [2, 1]);
+}
+
+#[test]
+fn but_behind_a_queue_it_waits_and_no_order_joins_that_twice() {
+    let mut exchange = market(1.44);
+    let (ward, queue) = (exchange.charter.member(ANN).ward, Queue::of(40.0));
+    exchange.say(STRANGER, Address::Nearby, Message::Delayed { ward, queue });
+    let mut requests = pay_in_turn(&mut exchange, &[BEN, ANN], 5);
+    exchange.wait_until_said(|it| matches!(it, Message::Roll { call } if call.is_last));
+    requests.push(exchange.pay(ANN, VENDOR, 100));
+    trade_for(&mut exchange, 2400);
+    assert!(are_completed(&exchange, &requests));
+    assert_eq!([0, 1].map(|seq| batches_with(&exchange, ANN, seq)), [1, 1]);
+}
+
+#[test]
+fn a_markets_batch_of_certified_orders_is_answered_by_a_seal_and_not_by_their_certificate() {
+    let mut exchange = market_of(8, 0.0);
+    let payers = Vec::from_iter((1..=8).map(|neighbour| MemberId(VENDOR.0 + neighbour)));
+    payers.iter().for_each(|&payer| exchange.switch_off(handset(payer)));
+    let sign = |&payer: &MemberId| order(payer, 0, BEN, 1).sign(&secret(payer), &exchange.charter);
+    let orders = Vec::from_iter(payers.iter().map(sign));
+    let ward = Address::Ward(exchange.charter.member(payers[0]).ward);
+    for orders in [&orders[..], &orders[1..]] {
+        exchange.said.clear();
+        let submission = Submission::gather(orders, Stamp::at(exchange.now), &exchange.charter).unwrap();
+        exchange.say(STRANGER, ward, Message::Submit { submission });
+        exchange.wait_s(60);
+        let answers = Vec::from_iter(exchange.said.iter().filter(|(_, to, _)| *to == STRANGER));
+        let is_sealed = |tally: &Tally| (0..orders.len()).all(|place| tally.backers(place).count() >= 5);
+        assert!(
+            matches!(answers[..], [(.., Message::Seal { tally, .. })] if is_sealed(tally)),
+            "{answers:?}"
+        );
+    }
+    assert_eq!(exchange.audit().balances[&BEN], 8);
 }

@@ -9,6 +9,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Address;
 
 use super::Votes;
+use super::tour::is_worth_a_second_vote;
 use crate::message::Spare;
 use crate::papers::{Order, Reference};
 use crate::turn::Turn;
@@ -96,11 +97,13 @@ impl Votes {
             return Vec::new();
         }
         let rank = |(batch, came): (&Reference, &Time)| {
+            let is_sealed = self.hearsay.certificate(*batch, me.core.books()).is_some();
             let (batch, waited) = (&self.hearsay.submission(*batch)?.0.batch, turn.now.since(*came));
             // Only a tour can tell a payer that the books are closed on their number.
             let books = me.core.books();
             let is_open = |order: &&Order| {
                 me.core.is_lying()
+                    || !is_sealed && is_worth_a_second_vote(me, order, batch)
                     || !(books.open_from(order.payer)..books.account(order.payer).next).contains(&order.seq)
             };
             let worth =

@@ -18,7 +18,7 @@ use super::Votes;
 use super::guests::{ECHO_WAIT, Guest, HOLD, Wait};
 use super::telling::name_a_gap;
 use crate::message::{Message, Spare, Step, Want};
-use crate::papers::{Order, Phase, RecordKey, Reference, Seat, Seats, Stamp, Submission, Tally};
+use crate::papers::{Batch, Order, Phase, RecordKey, Reference, Seat, Seats, Stamp, Submission, Tally};
 use crate::parameters::backfill::ABANDONED_AFTER;
 use crate::parts::Indices;
 use crate::rules::Objection;
@@ -67,7 +67,7 @@ impl Votes {
             );
             return Vec::new();
         }
-        if self.answer_settled(turn, me, &submission.batch.orders, clerk) && !me.core.is_lying() {
+        if self.answer_settled(turn, me, &submission.batch, clerk) && !me.core.is_lying() {
             return Vec::new();
         }
         let is_at_next = |it: &&Order| it.seq == me.core.books().account(it.payer).next;
@@ -123,8 +123,10 @@ impl Votes {
     }
 
     /// Whoever asks about a settled number is told how it was settled. Says whether that was all but a few.
-    fn answer_settled(&mut self, turn: &mut Turn, me: &Replica, orders: &[Order], clerk: Address) -> bool {
+    fn answer_settled(&mut self, turn: &mut Turn, me: &Replica, batch: &Batch, clerk: Address) -> bool {
+        let orders = &batch.orders;
         let settled = orders.iter().filter(|order| order.seq < me.core.books().account(order.payer).next);
+        let settled = settled.filter(|order| !is_worth_a_second_vote(me, order, batch));
         let keys: Vec<_> =
             settled.filter_map(|order| me.core.books().settling(order.payer, order.seq).next()).collect();
         let is_wanted = |key: &&RecordKey| {
@@ -377,6 +379,11 @@ impl Votes {
         }
         Vec::new()
     }
+}
+
+/// A market's certificate is several frames on every hop back, and a seal a third of one.
+pub(super) fn is_worth_a_second_vote(me: &Replica, order: &Order, batch: &Batch) -> bool {
+    batch.is_from_market() && me.core.books().is_certified_about(order, batch.stamp)
 }
 
 fn send_step(turn: &mut Turn, me: &Replica, to: Address, step: Step) {
