@@ -1,10 +1,10 @@
 //! Adaptive p-persistent carrier sense, for the offers that a rush brings to one channel. `journal/offers.md` has the trials.
 //!
-//! A channel carries most while it is busy for about two thirds of the time, however many wait for it. So each waiting handset
+//! A channel carries most with about five idle slots to each frame, however many wait for it. So each waiting handset
 //! samples it, and steers its own contention window towards that. An older offer aims at a busier channel, so the young give
 //! way to it. Exponential backoff does the reverse, and leaves the channel idle while a backlog sleeps.
 
-use harrow_base::radio::Answer;
+use harrow_base::radio::{Answer, SpreadingFactor};
 use harrow_base::{Duration, Time};
 use rand::Rng;
 
@@ -14,8 +14,9 @@ use crate::hop::Core;
 const LOOK_GAP: Duration = Duration::from_millis(100);
 /// and for a handset that listens elsewhere, where each costs it the frame that it is hearing.
 const VISITORS_LOOK_GAP: Duration = Duration::from_millis(700);
-/// The share of busy samples that a new offer aims at, and an old one. It is halfway at this age.
-const AIMS: (f32, f32) = (0.58, 0.78);
+/// An offer's time on the air, and the idle slots beside each that a new one aims at, and an old one. It is halfway at this age.
+const OFFER: Duration = Duration::from_millis(140);
+const IDLE_SLOTS: (f32, f32) = (10.0, 5.0);
 const HALF_AGE: Duration = Duration::from_secs(8);
 /// Of the window's logarithm, for each sample.
 const GAIN: f32 = 0.5;
@@ -41,10 +42,13 @@ impl Persistence {
         }
         let gap = if self.is_visiting { VISITORS_LOOK_GAP } else { LOOK_GAP };
         if answer == Answer::Clear && self.window.mul_f32(core.dice.random()) < gap {
+            // The window serves again only if this offer is lost, most likely in a collision.
+            self.window = WINDOW_MAX.min(self.window * 2);
             return None;
         }
         let age = now.since(self.first_look);
-        let aim = AIMS.0 + (AIMS.1 - AIMS.0) * age.div_duration_f32(age + HALF_AGE);
+        let slots = IDLE_SLOTS.0 + (IDLE_SLOTS.1 - IDLE_SLOTS.0) * age.div_duration_f32(age + HALF_AGE);
+        let aim = OFFER.div_duration_f32(OFFER + core.atlas.slot(SpreadingFactor::Sf7).mul_f32(slots));
         let excess = f32::from(answer != Answer::Clear) - aim;
         self.window = self.window.mul_f32(libm::expf(GAIN * excess)).clamp(LOOK_GAP, WINDOW_MAX);
         Some(now + core.jitter(gap * 2))
