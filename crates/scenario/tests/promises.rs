@@ -24,10 +24,10 @@ struct Story {
 }
 
 impl Story {
-    /// Ann, whose limit is 1,000, buys a cheese from Ben, is refused a cow, and writes to him twice.
+    /// Ann, whose limit is 1,000, buys a cheese from Ben, who has no credit, is refused a cow, and writes to him twice.
     fn honest(more_events: &str) -> Self {
         let mut draft = Recipe { handsets: 2, members: 2, ..Recipe::HAMLET }.draw(1);
-        draft.members[0].credit_limit = 1000;
+        (draft.members[0].credit_limit, draft.members[1].credit_limit) = (1000, 0);
         let lines = DAY.lines().chain(more_events.lines()).filter(|line| !line.is_empty());
         draft.events = lines.map(|line| serde_json::from_str(line).unwrap()).collect();
         let mut story = Self { scenario: Scenario::found(&draft).unwrap(), history: Vec::new() };
@@ -162,6 +162,18 @@ fn each_broken_promise_is_caught() {
         spoil(&mut story);
         assert!(story.broken().contains(&promise), "missed: {promise}");
     }
+}
+
+/// The swarm lets a deadlocked account's payments stay pending, so that breach cannot stand in for this one.
+#[test]
+fn a_payment_that_was_signed_and_never_certified_gives_its_payee_nothing_to_spend() {
+    let mut story =
+        Story::honest(r#"{"t":50,"do":"pay","id":"hay","payer":"m1","payee":"m0","amount":1400}"#);
+    story.forget(25).forget(100).signed(20, "cow", 1);
+    story.signed(50, "hay", 0);
+    story.received(55, 0, |it| (it.payer, it.payee, it.amount) = (BEN, ANN, 1400.try_into().unwrap()));
+    story.history.push((Time::from_secs(100), Seen::Audit([(ANN, 700), (BEN, -700)].into())));
+    assert!(story.broken().contains(&"payments go in order, and leave no balance below its limit"));
 }
 
 #[test]

@@ -12,12 +12,12 @@ use crate::{Action, Seen};
 /// An audit may miss a payment that is younger than this.
 const AUDIT_LAG: Duration = Duration::from_secs(3600);
 
-impl Inquiry<'_> {
+impl<'a> Inquiry<'a> {
     /// Looks for any order of events in which every payment was affordable: each is granted as soon as it is
     /// signed, next in line and covered, and no payee may have held it before that.
     ///
     /// A payee can spend what their witnesses know of, without its certificate. So a signed payment that stays pending counts
-    /// for its payee. That breaks a promise by itself, so no record passes for it.
+    /// for its payee, if the last audit differs from what payees hold. That breaks a promise by itself, so no record passes for it.
     pub(super) fn check_limits(&mut self) {
         let signed = |certified: &Certified| certified.signed.unwrap_or(certified.received);
         let mut room: Vec<i128> =
@@ -28,8 +28,13 @@ impl Inquiry<'_> {
         }
         let mut signings: Vec<(_, _, i128)> =
             self.fates.certified.values().map(|paid| (signed(paid), paid.taking.payer, 0)).collect();
+        let (held, last_audit) = (self.bounds(|_| true, self.scenario.end), self.audits().pop());
+        let is_in_doubt = |member: MemberId| {
+            last_audit.is_some_and(|(_, it)| it.get(&member).copied().unwrap_or(0) != held[member.index()].0)
+        };
         let pending =
             self.fates.payments.iter().filter(|it| it.arrived.or(it.erased).is_none() && it.told.is_none());
+        let pending = pending.filter(|it| is_in_doubt(it.what.payer) || is_in_doubt(it.what.payee));
         signings.extend(pending.filter_map(|it| Some((it.signed?, it.what.payee, it.what.amount.into()))));
         signings.sort();
         let mut early = Vec::new();
@@ -53,12 +58,16 @@ impl Inquiry<'_> {
         }
     }
 
-    pub(super) fn check_audits(&mut self) {
-        let audits: Vec<_> = (self.record.history.iter())
+    fn audits(&self) -> Vec<(Time, &'a BTreeMap<MemberId, i128>)> {
+        (self.record.history.iter())
             .filter_map(
                 |(at, seen)| if let Seen::Audit(balances) = seen { Some((*at, balances)) } else { None },
             )
-            .collect();
+            .collect()
+    }
+
+    pub(super) fn check_audits(&mut self) {
+        let audits = self.audits();
         let asked = self.scenario.events.iter().filter(|event| event.action == Action::Audit).count();
         self.demand(audits.len() == asked + 1, "every audit is answered", Case::Audit(self.scenario.end));
         for (place, &(at, balances)) in audits.iter().enumerate() {
