@@ -54,7 +54,7 @@ pub enum Progress {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
     pub caller: MemberId,
-    /// The caller's name for it.
+    /// The caller's name for it, or on a warden's handset its [name on the air](Self::name_on_air).
     pub id: u64,
     pub body: String,
     /// By the relays' date, if its caller's handset had that.
@@ -71,6 +71,12 @@ impl Call {
     /// Whether its caller's handset goes on with it. One who has answered can fetch the others.
     pub fn is_open(&self) -> bool {
         !self.is_stopped && self.wardens.values().all(|&it| it < Progress::Answered)
+    }
+
+    /// A caller whose disk was lost may use an id again, and must not be given the old call's answer. Like an id, it is below 2^53.
+    fn name_on_air(&self) -> u64 {
+        let plain = postcard::to_allocvec(&(self.id, self.made_s, &self.body)).expect("it is plain data");
+        u64::from_be_bytes(*blake3::hash(&plain).as_bytes().first_chunk().expect("there are 32")) >> 11
     }
 
     /// A clock that has gone back must not stop a new call, so one that seems to lie ahead is not today's.
@@ -251,7 +257,8 @@ impl Calls {
             }
             Word::Reply(progress) => {
                 let is_news = |it: &&Call| it.wardens.get(&from).is_some_and(|&known| known < progress);
-                if let Some(mut call) = self.calls.get(&(to, id)).filter(is_news).cloned() {
+                let call = self.calls.values().find(|it| it.caller == to && it.name_on_air() == id);
+                if let Some(mut call) = call.filter(is_news).cloned() {
                     call.wardens.insert(from, progress);
                     self.keep(turn, call);
                 }
@@ -283,7 +290,7 @@ impl Calls {
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         let due = Vec::from_iter(self.repeats.extract_if(.., |_, (due, _)| *due <= turn.now));
         for (key, (_, wait)) in due {
-            let call @ Call { caller, id, body, made_s, wardens, .. } = &self.calls[&key];
+            let call @ Call { caller, body, made_s, wardens, .. } = &self.calls[&key];
             if call.is_open() && !call.is_todays(turn.now) {
                 self.keep(turn, Call { is_stopped: true, ..call.clone() });
             } else if call.is_open() {
@@ -291,7 +298,7 @@ impl Calls {
                     wardens.iter().filter(|(_, it)| **it == Progress::Calling || wait >= ANSWER_WAIT)
                 {
                     let word = Word::Call { made_s: *made_s, body: body.clone() };
-                    turn.send(&Message { from: *caller, to, id: *id, word });
+                    turn.send(&Message { from: *caller, to, id: call.name_on_air(), word });
                 }
                 self.repeats.insert(key, (turn.now + wait, (2 * wait).min(REPEAT_WAIT.1)));
             }

@@ -73,6 +73,11 @@ impl Valley {
         }
     }
 
+    fn answer(&mut self) {
+        let id = self.calls[1].waiting_for(WARDENS[0]).next().unwrap().id;
+        self.with(WARDENS[0], |it, turn| it.answer(turn, WARDENS[0], (ADA, id))).unwrap();
+    }
+
     fn progress(&self) -> Vec<Progress> {
         self.calls[0].of(ADA)[0].wardens.values().copied().collect()
     }
@@ -90,12 +95,28 @@ fn a_call_is_repeated_through_losses_and_restarts_until_a_warden_is_known_to_hav
     assert_eq!(valley.progress(), [Progress::Stored, Progress::Calling]);
     assert_eq!(Vec::from_iter(valley.calls[1].waiting_for(WARDENS[0]).map(|it| &*it.body)), [HELP]);
 
-    valley.with(WARDENS[0], |it, turn| it.answer(turn, WARDENS[0], (ADA, 7))).unwrap();
+    valley.answer();
     valley.in_flight.clear();
     valley.restart();
     valley.run(hour, &[ADA, WARDENS[0]]);
     assert_eq!(valley.progress(), [Progress::Answered, Progress::Calling]);
     assert_eq!((valley.run(DAY, &[]), valley.calls[1].waiting_for(WARDENS[0]).count()), (0, 0));
+}
+
+#[test]
+fn a_recovered_handsets_call_does_not_get_the_answer_to_an_old_one_with_its_id() {
+    let mut valley = Valley::new();
+    let fresh = valley.disks[0].clone();
+    for _ in 0..2 {
+        valley.disks[0] = fresh.clone();
+        valley.restart();
+        valley.call(1).unwrap();
+        valley.run(Duration::from_secs(60), &[ADA, WARDENS[0]]);
+        assert_eq!(valley.progress(), [Progress::Stored, Progress::Calling]);
+        valley.answer();
+        valley.run(Duration::from_secs(60), &[ADA]);
+        assert_eq!(valley.progress(), [Progress::Answered, Progress::Calling]);
+    }
 }
 
 #[test]

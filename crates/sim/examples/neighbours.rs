@@ -83,12 +83,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         unheard.retain(|&(caller, warden), &mut made_at| {
             let node = scenario.handset_of(warden);
             let waiting = simulation.handset(node).into_iter().flat_map(|it| it.calls().waiting_for(warden));
-            let Some(arrived_at) = waiting.filter(|it| it.caller == caller).map(|it| it.at).last() else {
+            let Some((arrived_at, id)) =
+                waiting.filter(|it| it.caller == caller).map(|it| (it.at, it.id)).last()
+            else {
                 return true;
             };
             let wait = now.since(made_at).saturating_sub(simulation.clock(node).since(arrived_at));
             waits_s[usize::from(village(caller) == village(warden))].push(wait.as_secs());
-            simulation.press(node, |it, now| drop(it.answer_call(now, warden, (caller, 1))));
+            simulation.press(node, |it, now| drop(it.answer_call(now, warden, (caller, id))));
             false
         });
     }

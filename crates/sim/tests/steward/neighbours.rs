@@ -51,7 +51,9 @@ fn a_call_reaches_the_furthest_warden_in_a_minute_and_so_does_their_answer() {
     let began_s = simulation.now().as_secs();
     play_on(&mut simulation, began_s + 60);
     assert_eq!(progress(&simulation), Progress::Stored);
-    simulation.press(scenario.handset_of(warden), |it, now| it.answer_call(now, warden, (BEN, 1)).unwrap());
+    simulation.press(scenario.handset_of(warden), |it, now| {
+        it.answer_call(now, warden, (BEN, it.calls().of(warden)[0].id)).unwrap()
+    });
     play_on(&mut simulation, began_s + 120);
     assert_eq!(progress(&simulation), Progress::Answered);
 }
