@@ -56,3 +56,13 @@ test("a cancelled request has no button in another language", async ({ valley })
   await expect(log).toContainText("Cancelled: do not pay");
   expect(await log.getByRole("link").count()).toBe(0);
 });
+
+test("dues that are set up in two languages are one standing order", async ({ valley }) => {
+  await valley.cli("Sam", ["steward", "notice", "Dues from 2099-01: 2.00 a month to Sam"]);
+  const ada = await valley.open("Ada");
+  const link = await ada.locator("a.dues").getAttribute("href");
+  await tab(ada, "More");
+  await ada.getByLabel("Language").selectOption("es");
+  await tab(ada, "Inicio");
+  await expect(ada.getByRole("link", { name: "Pagarlas con un pago fijo" })).toHaveAttribute("href", link);
+});

@@ -14,11 +14,13 @@ const NOTICES_SHOWN = 2;
 const NOTICE_S = 2 * 86_400;
 
 const DUES = /^Dues from (\d{4}-\d\d): (\d{1,13}\.\d\d) a month to (.+)$/;
+/** A standing order is known by its note, so this is the same in every language. */
+const DUES_NOTE = "Dues";
 
 /** @param {string} body */
 function duesLink(body) {
   const [, first_month, amount, payee] = body.match(DUES) ?? [];
-  return payee && payee !== me.name && h("a.button.small.dues", { href: link("order", { payee, amount, note: t`Dues`, first_month }) }, t`Pay them by standing order`);
+  return payee && payee !== me.name && h("a.button.small.dues", { href: link("order", { payee, amount, note: DUES_NOTE, first_month }) }, t`Pay them by standing order`);
 }
 
 /** @param {Notice} notice */

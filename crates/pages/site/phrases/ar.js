@@ -120,7 +120,6 @@ export default {
   "Delivered to all": "سُلِّمت إلى الجميع",
   "Deputy": "النائب",
   "Do you have a backup?": "هل لديك نسخة احتياطية؟",
-  "Dues": "الاشتراكات",
   "Each time the handset starts, or you ask, it checks this balance with the relays. Until then it may be out of date, but you need not wait.": "يتحقق الجهاز من هذا الرصيد لدى المرحّلات كلما اشتغل أو طلبت ذلك. وقد يكون غير محدَّث حتى ذلك الحين، لكن لا حاجة إلى الانتظار.",
   "Earlier payment": "دفعة سابقة",
   "End the day": "أنهِ اليوم",

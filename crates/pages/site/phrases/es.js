@@ -120,7 +120,6 @@ export default {
   "Delivered to all": "Entregado a todos",
   "Deputy": "Suplente",
   "Do you have a backup?": "¿Tienes una copia de seguridad?",
-  "Dues": "Cuotas",
   "Each time the handset starts, or you ask, it checks this balance with the relays. Until then it may be out of date, but you need not wait.": "Cada vez que arranca, o cuando lo pides, el aparato comprueba este saldo con los repetidores. Hasta entonces puede estar desactualizado, pero no hace falta esperar.",
   "Earlier payment": "Pago anterior",
   "End the day": "Cerrar el día",
