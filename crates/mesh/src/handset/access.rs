@@ -7,7 +7,6 @@ use harrow_base::{Duration, Time};
 
 use rand::Rng;
 
-use super::narrow::Turnstile;
 use super::persistence::Persistence;
 use crate::channels::COMMON;
 use crate::hop::Core;
@@ -23,7 +22,7 @@ pub enum Rank {
     First,
     /// One of the hundreds that a rush brings to a room.
     Offer,
-    /// The same on a narrow band, where it must pass the turnstile.
+    /// The same on a narrow band, where it follows the slots that are kept for payments.
     NarrowOffer,
     Rest,
     /// Its sender will ask again. In a rush hundreds have one, and if they all stayed in line for the channel
@@ -70,7 +69,7 @@ impl Rank {
     }
 
     /// Hundreds may have one of these, and if they waited for the end of the slots that are kept for payments they would collide
-    /// there. An offer does wait: the turnstile would take a channel that is a third full for a jammed one.
+    /// there. An offer does wait: it would take a channel that is a third full for a jammed one.
     fn takes_kept_slots_for_busy(self) -> bool {
         matches!(self, Self::Question | Self::Reminder | Self::Text | Self::Corner)
     }
@@ -114,7 +113,6 @@ pub struct Access {
     pub rush_until: Time,
     /// The channel is left to the relays until then.
     pub reserved_until: Time,
-    pub turnstile: Turnstile,
     pub persistence: Persistence,
     /// Clear answers in a row for a text, and how often in a row one has been turned away.
     clears: u8,
@@ -247,12 +245,8 @@ impl Access {
 
     pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) {
         match (answer, self.sensing.take()) {
-            (_, Some((tuning, rank @ (Rank::Offer | Rank::NarrowOffer)))) => {
-                let next_look = match rank {
-                    Rank::Offer => self.persistence.handle_answer(core, now, answer),
-                    _ => self.turnstile.handle_answer(core, now, answer),
-                };
-                match next_look {
+            (_, Some((tuning, Rank::Offer | Rank::NarrowOffer))) => {
+                match self.persistence.handle_answer(core, now, answer) {
                     Some(next_look) => self.not_before = next_look,
                     None => self.clear = Some((tuning, now)),
                 }

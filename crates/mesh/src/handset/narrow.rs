@@ -1,12 +1,11 @@
 //! A market on a narrow band, where every ward's room is the common channel. `journal/one-channel.md` has the trials.
 
-use harrow_base::radio::Answer;
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, Urgency};
 
 use super::Handset;
 use crate::Port;
-use crate::hop::{Core, Held};
+use crate::hop::Held;
 use crate::route::Route;
 use crate::wire::{End, Hop, Opened, Piece, Speaker};
 
@@ -22,41 +21,6 @@ const RELAYS_TURN: Duration = Duration::from_millis(700);
 /// How long an offer, and a roll call, may wait for the channel.
 const OFFER_LIFE: Duration = Duration::from_secs(3000);
 const ROLL_LIFE: Duration = Duration::from_secs(12);
-
-/// An offer must find the channel clear so many times before it has found it busy so many. Nine in ten do when
-/// it is 40% full, and one in six at 75%.
-const CLEARS: u8 = 4;
-const BUSIES: u8 = 6;
-/// Up to twice this long between two looks, so that they seldom meet the same frame.
-const LOOK_GAP: Duration = Duration::from_millis(150);
-/// An offer that does not waits about this long, and four times longer each time after, up to the longest.
-const PAUSE: Duration = Duration::from_secs(10);
-const PAUSE_MAX: Duration = Duration::from_secs(200);
-
-/// Lets offers onto the channel only while it has room. A thousand may be waiting, and a jammed channel delivers so few
-/// frames that only sensing tells it from an idle one.
-#[derive(Default)]
-pub struct Turnstile {
-    clears: u8,
-    busies: u8,
-    pause: Duration,
-    closed_until: Time,
-}
-
-impl Turnstile {
-    /// When to look again, unless the offer may go now.
-    pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) -> Option<Time> {
-        *(if answer == Answer::Clear { &mut self.clears } else { &mut self.busies }) += 1;
-        if self.clears >= CLEARS {
-            *self = Self::default();
-            return None;
-        } else if self.busies >= BUSIES {
-            let pause = (self.pause * 4).clamp(PAUSE, PAUSE_MAX);
-            *self = Self { pause, closed_until: now + core.jitter(pause * 2), ..Self::default() };
-        }
-        Some(now + LOOK_GAP + core.jitter(LOOK_GAP))
-    }
-}
 
 impl Handset {
     pub(super) fn is_narrow(&self) -> bool {
@@ -97,15 +61,5 @@ impl Handset {
                 |old: &Held| old.piece.is_offer() && old.piece.to == held.piece.to && old.since < now;
             self.core.custody.waiting.retain(|old| !(held.piece.is_offer() && is_replaced(old)));
         }
-    }
-
-    /// Puts off an offer that was turned away. Whether it did.
-    pub(super) fn hold_back_offer(&self, now: Time, held: &mut Held) -> bool {
-        let until = self.access.turnstile.closed_until;
-        let is_held = held.piece.is_offer() && now < until;
-        if is_held {
-            held.put_off(until);
-        }
-        is_held
     }
 }

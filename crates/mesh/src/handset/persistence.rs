@@ -17,10 +17,12 @@ const VISITORS_LOOK_GAP: Duration = Duration::from_millis(700);
 /// An offer's time on the air, and the idle slots beside each that a new one aims at, and an old one. It is halfway at this age.
 const OFFER: Duration = Duration::from_millis(140);
 const IDLE_SLOTS: (f32, f32) = (10.0, 5.0);
+/// The same where certificates and relays need the channel too.
+const NARROW_IDLE_SLOTS: (f32, f32) = (22.0, 9.0);
 const HALF_AGE: Duration = Duration::from_secs(8);
 /// Of the window's logarithm, for each sample.
 const GAIN: f32 = 0.5;
-const WINDOW_MAX: Duration = Duration::from_secs(60);
+const WINDOW_MAX: Duration = Duration::from_secs(200);
 /// An offer that follows another within this is a repeat, and keeps that one's age and window.
 const MEMORY: Duration = Duration::from_secs(15);
 
@@ -47,7 +49,8 @@ impl Persistence {
             return None;
         }
         let age = now.since(self.first_look);
-        let slots = IDLE_SLOTS.0 + (IDLE_SLOTS.1 - IDLE_SLOTS.0) * age.div_duration_f32(age + HALF_AGE);
+        let (young, old) = if core.atlas.charter().band.is_narrow() { NARROW_IDLE_SLOTS } else { IDLE_SLOTS };
+        let slots = young + (old - young) * age.div_duration_f32(age + HALF_AGE);
         let aim = OFFER.div_duration_f32(OFFER + core.atlas.slot(SpreadingFactor::Sf7).mul_f32(slots));
         let excess = f32::from(answer != Answer::Clear) - aim;
         self.window = self.window.mul_f32(libm::expf(GAIN * excess)).clamp(LOOK_GAP, WINDOW_MAX);

@@ -38,7 +38,7 @@ fn a_stallholder_who_is_paying_still_gives_receipts_if_the_room_is_on_the_common
 
 /// Long frames keep many slots after them for payments, and those are not part of the load.
 #[test]
-fn offers_pass_the_turnstile_while_certificates_fill_a_third_of_the_channel() {
+fn offers_go_promptly_while_certificates_fill_a_third_of_the_channel() {
     let mut valley = square(1);
     for second in 0..120 {
         valley.send(PAYERS.end + second % 80, Address::Nearby, Payment, &[second as u8; 170]);
