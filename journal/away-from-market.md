@@ -32,7 +32,8 @@ certificates that few in earshot wanted, 3.0 on notes, 2.9 on acks and 2.1 on th
 | The ward shows a chain, nothing is called out, and a note is not sent ahead (valleys 1 to 3 only) | 53 s | 253 s | 2,000 |
 | And notes wait, and the payer gives the ward longer before it shows a payee itself | 39 s | 148 s | 1,928 |
 
-Seven runs of twelve end within two minutes, and the worst took 873 s. There the payer's link is faint, and the mesh sends one batch seven times at SF9.
+On valleys 31 to 36, which nothing was tuned on, the last wage took 137 s for 1,747, and 202 s at worst.
+In the table, seven runs of twelve end within two minutes, and the worst took 873 s. There the payer's link is faint, and the mesh sends one batch seven times at SF9.
 
 **Chains of thirty were priced, and not built.** They would save the payer six frames of eight. But each payee would then be shown 330 bytes for 100, and showings are already over half of the relays' cost.
 Four is also in the certificate's format, in a witness's pledges and in the bound on bypasses.
@@ -50,6 +51,10 @@ Four is also in the certificate's format, in a witness's pledges and in the boun
 The worst of the twelve went from 2,248 s to 137. **The price** is that a payer who has just overheard a neighbour's batch leave waits up to 50 s for others.
 With no wait after a single neighbour, the last of 50 took 218 s.
 
+**Fresh valleys were harder.** On 31 to 36 the last of 50 took 335 s, for 1,032 before. Most of that was certificates that waited at a relay with under 5 s in hand, since they ranked below new batches.
+With no market on, one of a single frame no longer does. Over all 24 runs that brought 220 s to 157, and 14 of them end within two minutes. Two still take over half an hour.
+In the one that was traced to its end, a payer in the market town took the burst for a market, and waited for neighbours to bring its receipt.
+
 **Merging batches at a witness was priced, and not built.** It saves the votes, 0.6 s of 2.2. Each aggregator would then need the whole certificate in place of an aggregate vote, which costs that again.
 
 ## Dues are not mended
@@ -57,7 +62,7 @@ With no wait after a single neighbour, the last of 50 took 218 s.
 Of 3,999 payments in two hours, 925 had reached the treasurer two hours after the last. A spot has a payer every three minutes, so batches stay at three or four orders.
 The 1,000 vote collections take the wards' airtime, and the showings starve behind them on the way to the one payee.
 
-Holding fresh payments in a jam for their spot's time slot, and their questions too, brought 1,916. It also held any payment by name for 40 minutes after a market, and so was taken out.
+Holding fresh payments in a jam for their spot's time slot, and their questions too, brought 1,916. It also held any payment by name for 40 minutes after a market, and so was taken out (the commit *Trial: in a jam, hold fresh payments from home*).
 The first lone batches had filled the queues before there was word of a jam, and 4,000 notes took 700 s of the relays' time.
 
 The aim needs about ten orders in each showing. No spot has that many in 15 minutes, so the ward would have to merge them, and show a busy payee one certificate for all. [Dues](../docs/monthly.md) are spread over a month's nights instead.
