@@ -41,9 +41,10 @@ fn relayed(exchange: &Exchange, member: MemberId, since: usize) -> Vec<&Message>
     exchange.said[since..].iter().filter(is_meant).map(|(.., message)| message).collect()
 }
 
-/// Ben gathers the batch, and Ann goes home as soon as he has her order.
+/// Ben gathers the batch, and Ann goes home as soon as he has her order. The relays there are strained.
 fn ann_leaves_her_order() -> (Exchange, RequestId) {
     let mut exchange = large_market();
+    exchange.strain_at_home = 1.0;
     let requests = pay_in_turn(&mut exchange, &[BEN, ANN], 5);
     be_at_home(&mut exchange, &[ANN]);
     trade_for(&mut exchange, HOUR);
@@ -76,9 +77,21 @@ fn if_no_neighbour_comes_the_payer_asks_by_relays_and_sends_no_certificate() {
 #[test]
 fn among_idle_relays_the_payer_does_not_wait_for_neighbours() {
     let (mut exchange, request) = ann_leaves_her_order();
-    exchange.scarcity_at_home = 0.0;
+    (exchange.scarcity_at_home, exchange.strain_at_home) = (0.0, 0.0);
     trade_for(&mut exchange, 800);
     assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// The relays at home are as busy with texts as they are on any market day.
+#[test]
+fn an_order_whose_aggregator_has_vanished_is_paid_within_the_hour_though_its_payer_has_gone_home() {
+    let mut exchange = large_market();
+    exchange.is_market_day = true;
+    let requests = pay_in_turn(&mut exchange, &[BEN, ANN], 5);
+    exchange.switch_off(handset(BEN));
+    be_at_home(&mut exchange, &[ANN]);
+    trade_for(&mut exchange, HOUR * 3 / 4);
+    assert_eq!(exchange.outcome(requests[1]), Some(Completed));
 }
 
 #[test]
@@ -97,7 +110,12 @@ fn nor_does_one_who_was_alone_in_the_batch() {
 
 #[test]
 fn nor_does_a_later_payment() {
-    let (mut exchange, _) = ann_leaves_her_order();
+    let mut exchange = large_market();
+    exchange.is_market_day = true;
+    let earlier = pay_in_turn(&mut exchange, &[BEN, ANN], 5)[1];
+    be_at_home(&mut exchange, &[ANN]);
+    trade_for(&mut exchange, 800);
+    assert_eq!(exchange.outcome(earlier), None);
     let request = exchange.pay(ANN, CAT, 5);
     trade_for(&mut exchange, 60);
     assert_eq!(exchange.outcome(request), Some(Completed));
