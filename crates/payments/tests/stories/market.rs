@@ -298,6 +298,26 @@ fn a_dry_way_is_not_forgotten_while_its_batches_go_unanswered() {
 }
 
 #[test]
+fn each_loss_among_dry_relays_lengthens_the_gap_and_a_loss_among_others_does_not() {
+    let gap = |in_hand_s, losses| {
+        let mut exchange = market(0.0);
+        cry_spare(&mut exchange, in_hand_s);
+        let (ward, stamp) = (exchange.charter.member(ANN).ward, Stamp::at(exchange.now));
+        for _ in 0..=losses {
+            let departed =
+                Message::Departed { ticket: Ticket { ward, stamp, orders: 8 }, queue: Queue::of(0.0) };
+            exchange.say(STRANGER, Address::Nearby, departed);
+            exchange.wait_s(6);
+        }
+        let since = exchange.now;
+        exchange.pay(ANN, VENDOR, 100);
+        departures(&mut exchange, 600)[0].0.since(since).as_secs()
+    };
+    let (dry, ample) = ([0, 2, 5].map(|losses| gap(0, losses)), gap(14, 5));
+    assert!(dry.is_sorted_by(|a, b| a * 6 / 5 < *b) && ample < 60, "{dry:?}, {ample}");
+}
+
+#[test]
 fn airtime_that_a_rush_has_spent_lengthens_the_interval_less() {
     let after = |full_batches| {
         departure_after(|exchange| {
