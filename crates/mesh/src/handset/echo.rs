@@ -12,7 +12,7 @@ use harrow_charter::{HandsetId, SiteId, Urgency};
 use rand::Rng;
 
 use crate::Atlas;
-use crate::hop::{Core, patience};
+use crate::hop::{Core, Held, patience};
 use crate::wire::{Echo, Opened};
 
 /// The share of the time that a handset gives to others, and what it can save up. Over a day they
@@ -64,6 +64,8 @@ struct Task {
     rests: u8,
     is_sensing: bool,
     is_own: bool,
+    /// This handset's piece, to send again if no deputy begins. That takes a tenth of the airtime of its copies.
+    again: Option<Held>,
 }
 
 impl Task {
@@ -88,6 +90,7 @@ impl Task {
             rests: 0,
             is_sensing: false,
             is_own: false,
+            again: None,
         }
     }
 
@@ -177,13 +180,15 @@ impl Echoes {
         Some(())
     }
 
-    /// Follows this handset's own frame with its copies, unless a deputy heard it and begins first.
-    pub fn repeat(&mut self, atlas: &Atlas, frame: &Frame, echo: Echo, here: SiteId) {
+    /// Listens for a deputy to copy this handset's own frame. If none does, it sends the piece once more, and after that
+    /// makes the copies itself.
+    pub fn repeat(&mut self, atlas: &Atlas, frame: &Frame, echo: Echo, here: SiteId, held: Held) {
         let has_deputies = frame.tuning.sf == SpreadingFactor::Sf7;
         let stage =
             if has_deputies { Stage::Scouting(atlas.slot(echo.sf) * DEPUTY_SLOTS) } else { Stage::Seeking };
         let task = Task::out_of_market(atlas, frame.bytes.clone(), echo, here);
-        self.task = (echo.copies > 0).then_some(Task { stage, rests: OWN_RESTS_MAX, ..task });
+        let again = (has_deputies && held.sendings == 0).then_some(Held { sendings: 1, ..held });
+        self.task = (echo.copies > 0).then_some(Task { stage, again, rests: OWN_RESTS_MAX, ..task });
     }
 
     /// Stands to make the market's own copies of a frame that leaves it, so that its speaker need not. The frame's tag picks
@@ -282,7 +287,11 @@ impl Echoes {
     }
 
     fn send_copy(&mut self, core: &mut Core, now: Time) -> Option<Command> {
-        let task = self.task.take()?;
+        let mut task = self.task.take()?;
+        if let Some(held) = task.again.take() {
+            core.hold(now, held);
+            return None;
+        }
         let (tuning, copies_left) = (task.tuning(), task.copies_left - 1);
         let kept = if task.is_own { CALLS_RESERVE } else { Duration::ZERO };
         if core.shares.allowance(now, false).headroom < tuning.sf.time_on_air(task.bytes.len()) + kept {

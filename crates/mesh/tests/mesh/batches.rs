@@ -36,7 +36,11 @@ fn the_crowd_makes_the_copies_of_a_batch_in_its_aggregators_place() {
         valley.frames.clear();
         assert!(submit(valley, round, 15).is_some());
         let deputies = BTreeSet::from_iter(copiers(valley).filter(|&node| node != RELAYS + round));
-        assert!(deputies.len() <= 1, "one deputy is enough");
+        let is_sending = |(_, node, it): &&(_, usize, Frame)| {
+            *node == RELAYS + round && it.bytes.len() > 150 && it.tuning.sf == SpreadingFactor::Sf7
+        };
+        let sendings = valley.frames.iter().filter(is_sending).count();
+        assert!(deputies.len() <= sendings && sendings <= 2, "one deputy is enough for each");
         assert!(copiers(valley).all(|node| copiers(valley).filter(|&it| it == node).count() <= 3));
         own += copiers(valley).filter(|&node| node == RELAYS + round).count();
         by_deputies += copiers(valley).filter(|&node| node != RELAYS + round).count();
@@ -59,6 +63,29 @@ fn an_aggregator_that_no_deputy_helps_makes_its_own_copies() {
         copies += copiers(valley).count();
     }
     assert!(copies >= 10);
+}
+
+#[test]
+fn a_batch_that_the_crowd_did_not_hear_is_said_again_before_its_aggregator_makes_any_copy() {
+    let valley = &mut market(survey(), &survey());
+    let (mut by_deputies, mut own) = (0, 0);
+    for round in 0..10 {
+        valley.frames.clear();
+        valley.send_as(Class::Batch, RELAYS + round, Address::Ward(WARD), Payment, &[round as u8; 150]);
+        while valley.frames.iter().all(|&(_, node, _)| node != RELAYS + round) {
+            valley.run_for(Duration::from_millis(20));
+        }
+        let tuning = Tuning { channel: 0, sf: SpreadingFactor::Sf7 };
+        for stranger in (0..3).map(|it| RELAYS + 150 + 3 * round + it) {
+            valley.send_raw(stranger, Frame { tuning, bytes: vec![0xff; 60], purposes: Vec::new() });
+        }
+        valley.run(1);
+        chatter(valley, 15);
+        assert!((0..RELAYS).any(|relay| valley.has(relay, &[round as u8; 150])));
+        own += copiers(valley).filter(|&node| node == RELAYS + round).count();
+        by_deputies += copiers(valley).filter(|&node| node != RELAYS + round).count();
+    }
+    assert!(by_deputies >= 10 && own <= by_deputies / 4, "{by_deputies} and {own}");
 }
 
 /// A stranger's long frame on the first uplink begins while the aggregator waits for a deputy.
