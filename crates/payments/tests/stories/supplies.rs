@@ -55,3 +55,20 @@ fn votes_are_collected_over_the_links_as_measured() {
     let voters = voters(&mut exchange);
     assert!(voters.len() == 5 && !voters.contains(&second), "{voters:?}");
 }
+
+#[test]
+fn a_voter_that_missed_the_aggregate_vote_is_told_it_by_the_seat_that_it_sends_its_step_to_again() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, to, message| match message {
+        Message::Seal { .. } => matches!(to, Address::Relay(_)),
+        _ => false,
+    });
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(1);
+    exchange.heal();
+    exchange.wait_s(6);
+    for witness in exchange.witnesses(ANN) {
+        assert_eq!(certificates(&exchange.disks[&witness]).unwrap().len(), 1);
+    }
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::Want { .. })));
+}

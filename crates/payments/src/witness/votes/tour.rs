@@ -172,8 +172,15 @@ impl Votes {
         let place = step.takers.iter().position(|&seat| seat == me.seat);
         // A step that is said again because its follower was not heard must not start a second branch.
         let is_stale = self.laps.hear_progress(turn.now, batch, step.trip, step.progress());
-        let place = place.or((is_addressed && step.takers.is_empty()).then_some(0));
-        let Some(place) = place.filter(|_| !is_stale) else { return Vec::new() };
+        let is_entrusted = is_addressed && step.takers.is_empty();
+        // Its sender has missed the end, and would go on to other seats.
+        if is_entrusted && self.hearsay.certificate(batch, me.core.books()).is_some() {
+            let own = Seats::default().with(me.seat);
+            self.hear_want(turn, me, from, own, own, Want::Seal(batch));
+        }
+        let Some(place) = place.or(is_entrusted.then_some(0)).filter(|_| !is_stale) else {
+            return Vec::new();
+        };
         self.guests.admit(Guest::new(turn.now, Some(from), step, place));
         vec![Event::Unblocked]
     }
