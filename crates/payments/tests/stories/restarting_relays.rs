@@ -235,6 +235,25 @@ fn a_ward_that_is_short_of_airtime_rests_after_a_lone_order_and_still_comes_to_t
 }
 
 #[test]
+fn a_markets_batches_pass_such_a_ward_at_once_and_hold_up_no_lone_order() {
+    let mut exchange = Exchange::with_market(60);
+    (exchange.reserve, exchange.market) = (Duration::from_secs(2), Some(1.3));
+    let first = exchange.witnesses(ANN)[0];
+    let submit = |exchange: &mut Exchange, payers: &[MemberId]| {
+        payers.iter().for_each(|&payer| exchange.switch_off(handset(payer)));
+        let sign = |&payer: &MemberId| order(payer, 0, VENDOR, 100).sign(&secret(payer), &exchange.charter);
+        let orders = Vec::from_iter(payers.iter().map(sign));
+        let submission = Submission::gather(&orders, Stamp::at(exchange.now), &exchange.charter).unwrap();
+        exchange.say(GUEST, first, Message::Submit { submission });
+        exchange.wait_s(30);
+        certificates(&exchange.disks[&first]).unwrap().len()
+    };
+    let crowd = Vec::from_iter((1..=18).map(|it| MemberId(VENDOR.0 + it)));
+    let batches = [&crowd[..6], &crowd[6..12], &[ANN], &crowd[12..]];
+    assert_eq!(batches.map(|payers| submit(&mut exchange, payers)), [1, 2, 3, 4]);
+}
+
+#[test]
 fn a_tour_goes_on_without_a_seat_that_is_down_though_nobody_says_so() {
     let mut exchange = Exchange::new();
     let witnesses = exchange.witnesses(ANN);

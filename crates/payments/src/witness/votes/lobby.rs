@@ -1,16 +1,15 @@
 //! Where batches wait for the ward to have airtime. Among dry witnesses a vote collection costs several times as much, since
 //! no step is followed in time and each is sent again. Every step says how much its voters have, so a seat begins
-//! the next only once they should have earned enough. A market's batches pass, since their aggregators are paced by the same figure.
+//! the next only once they should have earned enough. A market's batches pass: their aggregators are paced by the same figure.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::Address;
 
 use super::Votes;
 use super::tour::is_worth_a_second_vote;
-use crate::message::Spare;
+use crate::message::Step;
 use crate::papers::{Order, Reference};
 use crate::turn::Turn;
 use crate::witness::Events;
@@ -49,11 +48,6 @@ impl Lobby {
         if self.waiting.len() < WAITING_MAX {
             self.waiting.entry(batch).or_insert(now);
         }
-    }
-
-    pub fn hear_spare(&mut self, turn: &Turn, spare: Spare) {
-        let rest = SPARE_MIN.saturating_sub(spare.at_least()).div_f64(turn.charter.band.duty_cycle);
-        self.rested_at = self.rested_at.max(turn.now + rest);
     }
 
     /// A peer has said that it is in reach, which may make five.
@@ -113,18 +107,21 @@ impl Votes {
         self.lobby.waiting.retain(|batch, came| rank((batch, came)).is_some());
         // Relays that are idle, as after a start, may spend what they earn.
         let is_rested = turn.now >= self.lobby.rested_at || !turn.is_queueing() && !me.is_ward_dry(turn);
-        let free =
-            self.lobby.waiting.iter().filter(|&(&batch, _)| is_rested || self.is_paced(turn, me, batch));
+        let free = self.lobby.waiting.iter().filter(|&(&batch, _)| is_rested || self.is_paced(batch));
         let Some((&batch, _)) = free.max_by_key(|&it| rank(it)) else { return Vec::new() };
         self.lobby.waiting.remove(&batch);
         self.set_out(turn, me, batch)
     }
 
-    fn is_paced(&self, turn: &Turn, me: &Replica, batch: Reference) -> bool {
-        let market = turn.charter.ward(me.ward).market;
-        self.hearsay.submission(batch).is_some_and(|(submission, clerk)| {
-            submission.batch.is_from_market()
-                && matches!(*clerk, Address::HandsetAt { near, .. } if Some(near) == market)
-        })
+    /// A market's batches prolong no rest, or a small one could wait behind them for ever.
+    pub(super) fn note_spare(&mut self, turn: &Turn, step: &Step) {
+        if !self.is_paced(step.batch) {
+            let rest = SPARE_MIN.saturating_sub(step.spare.at_least()).div_f64(turn.charter.band.duty_cycle);
+            self.lobby.rested_at = self.lobby.rested_at.max(turn.now + rest);
+        }
+    }
+
+    fn is_paced(&self, batch: Reference) -> bool {
+        self.submission(batch).is_some_and(|it| it.batch.is_from_market())
     }
 }

@@ -168,7 +168,7 @@ impl Votes {
         step.tally.votes.keys().for_each(|&voter| me.note_life(turn.now, voter));
         self.guests.hear_step(&step);
         self.gathering.stand_down(batch);
-        self.lobby.hear_spare(turn, step.spare);
+        self.note_spare(turn, &step);
         let place = step.takers.iter().position(|&seat| seat == me.seat);
         // A step that is said again because its follower was not heard must not start a second branch.
         let is_stale = self.laps.hear_progress(turn.now, batch, step.trip, step.progress());
@@ -276,7 +276,7 @@ impl Votes {
         if me.is_awake() {
             step.spare = step.spare.min(Spare::of(turn.carrier.reserve()));
         }
-        self.lobby.hear_spare(turn, step.spare);
+        self.note_spare(turn, &step);
         if self.laps.is_ahead(turn.now, batch, step.trip, step.progress()) || is_handed_back {
             events.extend(self.pass_tour(turn, me, step));
         }
