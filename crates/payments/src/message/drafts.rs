@@ -181,11 +181,6 @@ impl Try {
     pub fn urgency(self) -> Urgency {
         if self.is_urgent { Urgency::Payment } else { Urgency::Errand }
     }
-
-    /// For one of a long series, each of which waits for the last. An errand would wait minutes for company at every hop.
-    pub fn urgency_in_series(self) -> Urgency {
-        self.urgency().min(Urgency::Text)
-    }
 }
 
 /// Who gets the finished paper: a member's device, or a relay.

@@ -224,7 +224,7 @@ impl Drawer {
         };
         *silences += 1;
         let to = seat.map_or(Address::Ward(ward), |seat| Address::Relay(turn.charter.ward(ward).seats[seat]));
-        turn.send(to, attempt.urgency_in_series(), &Message::Ask { ward, request, attempt });
+        turn.send(to, attempt.urgency(), &Message::Ask { ward, request, attempt });
     }
 
     pub fn hear_listing(&mut self, turn: &Turn, key: &AgreementKey, from: Address, listing: &Listing) {

@@ -6,7 +6,7 @@ use harrow_base::Time;
 use harrow_charter::{Address, MemberId, SEATS};
 use harrow_ledger::wallet::{CaughtUp, HistoryReader, Payer};
 use rand::Rng;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::IteratorRandom;
 
 use crate::message::{Message, Nonce, Request, Try};
 use crate::papers::{Bypass, HistoryAnswer, SignedOrder};
@@ -40,8 +40,7 @@ fn poll(turn: &mut Turn, query: &mut Query) -> Option<Try> {
     Some(attempt)
 }
 
-/// The first try goes to the three nearest witnesses, and later ones to all that have not answered. Behind queues the
-/// answers are more likely late than lost, so those go to any three.
+/// The first try goes to the three nearest witnesses, and later ones to all that have not answered.
 fn ask(turn: &mut Turn, reader: &mut HistoryReader, attempt: Try) {
     if attempt.number > 1 {
         reader.narrow();
@@ -52,13 +51,8 @@ fn ask(turn: &mut Turn, reader: &mut HistoryReader, attempt: Try) {
     let km = |seat: &usize| charter.survey.km(home, witnesses[*seat].into());
     let mut seats = Vec::from_iter((0..SEATS).filter(|&it| !answered.contains(it) || attempt.number > 1));
     seats.sort_by(|one, other| km(one).total_cmp(&km(other)));
-    let is_sparing = turn.is_queueing() && attempt.number > 0;
-    if is_sparing {
-        seats.shuffle(turn.dice);
-        seats.sort_by_key(|&it| answered.contains(it));
-    }
     let question = Message::AskHistory { query: reader.query().clone(), attempt };
-    for seat in seats.into_iter().take(if attempt.number == 0 || is_sparing { VOUCHERS } else { SEATS }) {
+    for seat in seats.into_iter().take(if attempt.number == 0 { VOUCHERS } else { SEATS }) {
         turn.send(Address::Relay(witnesses[seat]), attempt.urgency(), &question);
     }
 }

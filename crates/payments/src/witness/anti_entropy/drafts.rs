@@ -38,7 +38,7 @@ impl PassedDrafts {
 fn urgency_of(draft: &Draft, route: Route) -> Urgency {
     match draft {
         Draft::Totals(_) | Draft::Challenge(_) | Draft::Checkpoint(_) => Urgency::Payment,
-        Draft::Checks(_) | Draft::Reissue(_) => route.attempt.urgency_in_series(),
+        Draft::Checks(_) => Urgency::Text,
         _ => route.attempt.urgency(),
     }
 }

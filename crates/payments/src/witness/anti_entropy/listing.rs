@@ -66,11 +66,7 @@ pub(super) fn list_payments(turn: &mut Turn, me: &Replica, ask: AskListing, rout
     if is_able && turn.charter.is_member(member) {
         listing.tag =
             listing.tag_for((me.ward, ask), &me.agreement, turn.charter.member(member).key, turn.charter);
-        turn.send(
-            route.asker.0,
-            route.attempt.urgency_in_series(),
-            &Message::Listed { ward: me.ward, listing },
-        );
+        turn.send(route.asker.0, route.attempt.urgency(), &Message::Listed { ward: me.ward, listing });
     }
     if !me.is_awake() || total.sum > held.sum {
         return Vec::new();

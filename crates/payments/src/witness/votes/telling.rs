@@ -9,7 +9,7 @@ use harrow_charter::{Address, HandsetId, MemberId, Urgency};
 
 use super::Votes;
 use crate::message::Message;
-use crate::papers::{Certificate, Order, Record, RecordKey, Wire};
+use crate::papers::{Certificate, Order, Record, RecordKey};
 use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::witness::replica::Replica;
@@ -43,14 +43,6 @@ impl Told {
 }
 
 impl Votes {
-    /// A certificate of several frames costs more to bring than the ward pays to sign the few orders that are
-    /// wanted again. Says whether to do that instead. A liar can swallow the draft, so now and then it goes whole.
-    pub fn abridges(&mut self, turn: &Turn, me: &Replica, to: Address, key: RecordKey) -> bool {
-        let is_long = |it: &Record| it.to_bytes(turn.charter).len() > turn.carrier.piece_bytes();
-        matches!(me.core.books().record(&key), Some(it @ Record::Certificate(_)) if is_long(it))
-            && to.handset().is_some_and(|it| self.told.passes_over(it, key))
-    }
-
     /// Shows a chain to its payees, which saves the payer's handset a frame for each.
     pub fn deliver(&mut self, turn: &mut Turn, me: &Replica, from: Address, payer: MemberId, seq: Seq) {
         let (books, charter) = (me.core.books(), turn.charter);

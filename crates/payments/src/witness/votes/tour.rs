@@ -67,9 +67,8 @@ impl Votes {
             );
             return Vec::new();
         }
-        let mut events = Vec::new();
-        if self.answer_settled(turn, me, &submission.batch, clerk, &mut events) && !me.core.is_lying() {
-            return events;
+        if self.answer_settled(turn, me, &submission.batch, clerk) && !me.core.is_lying() {
+            return Vec::new();
         }
         let is_at_next = |it: &&Order| it.seq == me.core.books().account(it.payer).next;
         name_a_gap(
@@ -78,8 +77,7 @@ impl Votes {
             clerk,
             &Vec::from_iter(submission.batch.orders.iter().filter(is_at_next).copied()),
         );
-        events.extend(self.admit(turn, me, batch));
-        events
+        self.admit(turn, me, batch)
     }
 
     pub fn admit(&mut self, turn: &mut Turn, me: &mut Replica, batch: Reference) -> Events {
@@ -125,18 +123,10 @@ impl Votes {
     }
 
     /// Whoever asks about a settled number is told how it was settled. Says whether that was all but a few.
-    fn answer_settled(
-        &mut self,
-        turn: &mut Turn,
-        me: &Replica,
-        batch: &Batch,
-        clerk: Address,
-        events: &mut Events,
-    ) -> bool {
+    fn answer_settled(&mut self, turn: &mut Turn, me: &Replica, batch: &Batch, clerk: Address) -> bool {
         let orders = &batch.orders;
         let settled = orders.iter().filter(|order| order.seq < me.core.books().account(order.payer).next);
         let settled = settled.filter(|order| !is_worth_a_second_vote(me, order, batch));
-        let numbers = Vec::from_iter(settled.clone().map(|it| (it.payer, it.seq)));
         let keys: Vec<_> =
             settled.filter_map(|order| me.core.books().settling(order.payer, order.seq).next()).collect();
         let is_wanted = |key: &&RecordKey| {
@@ -156,19 +146,7 @@ impl Votes {
         let firsts =
             BTreeSet::from_iter(firsts.filter_map(|it| me.core.books().settling(it.payer, it.seq).next()));
         let answers = wanted.intersection(&firsts).chain(wanted.difference(&firsts));
-        // A market that has lost a whole certificate needs it for all its payees.
-        let is_at_market = matches!(clerk, Address::HandsetAt { near, .. } if turn.charter.survey.sites[near.index()].is_market);
-        let is_lost = |key| is_at_market && keys.iter().filter(|&&it| it == key).count() >= WORTH_A_WAIT;
-        if answers
-            .clone()
-            .take(most)
-            .next()
-            .is_some_and(|&key| !is_lost(key) && self.abridges(turn, me, clerk, key))
-        {
-            events.push(Event::Abridged { numbers, asker: clerk });
-        } else {
-            self.tell(turn, me, clerk, answers.copied().take(most));
-        }
+        self.tell(turn, me, clerk, answers.copied().take(most));
         orders.len() - keys.len() <= orders.len() / STRAGGLERS_ONE_IN
     }
 
