@@ -161,3 +161,16 @@ fn a_relay_that_learns_that_a_batch_has_arrived_stops_sending_it() {
     };
     assert!(sendings(true) == 0 && sendings(false) > 0);
 }
+
+#[test]
+fn a_handset_with_no_airtime_does_not_keep_a_new_batch_behind_its_stale_ones() {
+    let (mut valley, aggregator) = (Valley::new(1), RELAYS);
+    valley.switch_on(aggregator);
+    for round in 1..=30 {
+        valley.send_as(Class::Batch, aggregator, Address::Ward(WARD), Payment, &[round; 150]);
+    }
+    valley.run(300);
+    valley.send_as(Class::Batch, aggregator, Address::Ward(WARD), Payment, &[0; 150]);
+    valley.run(30);
+    assert!((0..RELAYS).any(|relay| valley.has(relay, &[0; 150])));
+}
