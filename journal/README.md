@@ -39,6 +39,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [leases.md](leases.md) | A sale's number belongs to one life of one till | Yes |
 | [votes-behind-a-cut.md](votes-behind-a-cut.md) | A ward that is short of five casts no more votes | Yes |
 | [limits.md](limits.md) | Each limit, with an attempt to break its proof | Yes |
+| [upkeep.md](upkeep.md) | Routine checks queue at the seat and share drafts, and a dry aggregator drops its stale batches | Yes. Storms and `market-hour` still jam |
 | [marks.md](marks.md) | A mark outside the card lets a node resume | Yes |
 | [may-be-paid.md](may-be-paid.md) | A till needs a stamp only while it is unchecked, and fetches the payments of an old disk's open sales | Yes |
 | [standing-orders.md](standing-orders.md) | A standing order pays a month once, and adds nothing to an order | Yes |
