@@ -474,3 +474,26 @@ fn in_a_jam_a_ward_whose_checkpoints_fail_tries_about_once_an_hour_and_at_once_a
     exchange.is_jammed = false;
     assert!(tries_in(&mut exchange, 600) > 0);
 }
+
+/// Each new request changes the query, and an answer counts only for the query that it was given to.
+#[test]
+#[should_panic(expected = "it has yet to read its history")]
+fn a_recovered_handset_catches_up_though_payments_are_keyed_in_faster_than_its_ward_answers() {
+    let is_answer = |it: &Message| matches!(it, Message::History { .. });
+    let mut exchange = Exchange::new();
+    exchange.lose(move |_, _, it| is_answer(it));
+    exchange.restart_from(handset(ANN), Disk::new());
+    let first = exchange.pay(ANN, BEN, 1);
+    for sum in 2..8 {
+        exchange.lose(move |_, _, it| is_answer(it));
+        exchange.wait_s(300);
+        let late = Vec::from_iter(exchange.said.drain(..).filter(|(.., it)| is_answer(it)));
+        assert!(!late.is_empty() || exchange.outcome(first).is_some());
+        exchange.pay(ANN, VENDOR, sum);
+        exchange.heal();
+        late.into_iter().for_each(|(from, to, answer)| exchange.say(from, to, answer));
+        exchange.wait_s(0);
+        exchange.said.clear();
+    }
+    assert_eq!(exchange.outcome(first), Some(Outcome::Completed), "it has yet to read its history");
+}
