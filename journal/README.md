@@ -72,6 +72,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [market-trials.md](market-trials.md) | Cheaper batches and shorter tags win. Witnesses by the market and two accounts lose | Yes |
 | [long-batches.md](long-batches.md) | A batch of several frames travels as erasure-coded parts | Yes |
 | [round-trip.md](round-trip.md) | Where a batch's round trip goes, and what shortened it | Yes |
+| [batch-cost.md](batch-cost.md) | A batch frame by frame, why its cost would not halve, and one rule for a dry ward | Yes |
 | [one-controller.md](one-controller.md) | One curve sets the batch interval, and a payer signs at once | Yes |
 | [away-from-market.md](away-from-market.md) | Neighbours gather longer and show a batch once, and a ward shows a chain of wages | Yes. Dues are not mended |
 | [evidence.md](evidence.md) | What proving takings costs, and what did not make it cheaper | Its wait for a rush gave way to the next row |

@@ -79,4 +79,4 @@ Two mends followed, on top of the new controller, whose batches are smaller and 
 ## What is left
 
 One batch in 50 is still sent again, and one long batch in ten. About half of those had been certified, and the aggregate vote was late or lost.
-No vote tells of a relay that only carried the batch out. The lobby and `means.rs` still pace a dry ward by their own thresholds.
+No vote tells of a relay that only carried the batch out. [batch-cost.md](batch-cost.md) goes on from here.
