@@ -31,6 +31,7 @@ These trials have that day's payments and only its last two hours of texts, and 
 - Pacing by the relays' mean scarcity failed. The one relay that joins a long ward had hours of drafts waiting, while the mean looked idle. A window of one draft needs no such signal.
 - A question to a ward often reaches two seats, since an errand's ack is slow. That and the handsets' own repeats still make three answers for two members.
 - With no question dropped, later tries need not wait for idle relays, which ends [bug 188](bugs/188-a-lost-check-waits-for-idle-relays.md).
+- With that, the whole day cost 20,634 s for 22,430, and its hours from midnight 4,300 s for 5,950. That build has other changes too.
 - Not tried: fewer comparisons and polls. Together they are 3% of the day.
 
 ## `market-hour`
@@ -43,18 +44,18 @@ A dry handset kept each sending of a batch for 90 minutes, a life that dates fro
 | Everywhere after 240 s | 1,633 | 3,785 s |
 | Everywhere after 90 s | 2,101 | |
 | By relays alone after 90 s | 1,057 | |
-| **By its own handset alone after 90 s** | **2,002** | The same as without, to 10:00 |
+| **By its own handset alone after 90 s** | **2,002** | 2,459 s, with or without, on a later build |
 | As it was, and relays keep 600 ms for acks, or 2.5 s for answers | 1,064; 1,197 | |
 
-**It still does not clear in six hours:** 733 were unpaid after eight. Once the stalls have gone, a payment costs a question, a receipt and a share of a reissue, each across the valley.
-That is about 1.2 s, and the busiest relays then send for over 80% of their budget.
+**It still does not clear in six hours:** 733 were unpaid after eight, against 1,369. Once the stalls have gone, a payment costs a question, a receipt and a share of a reissue, each across the valley.
+That is about 1 s, and the busiest relays then send for over 80% of their budget.
 
 ## The storm
 
 In valley 11 it left 3,930 overdue at hour 35. The town's two wards are the only way between the others, and their sixteen relays are spent from the rush until the end.
-From 09:00 to 11:00 they gave 18% of their airtime to whole certificates and 11% to histories. The far wards sent about 30 frames in 20 minutes, for three to twelve aggregate votes. At night a reissue holds three payments.
+From 09:00 to 11:00 they gave 18% of their airtime to whole certificates and 11% to histories. The far wards sent about 30 frames in 20 minutes, for one to twelve aggregate votes. At night a reissue holds three payments.
 
-| tried in 2018845b, and taken out | what it did |
+| tried in 2489d765, and taken out | what it did |
 |---|---|
 | A long certificate that one payer asks for is reissued with only that payer's orders | It halves those answers. But the reissues take most of that back, and `market-hour` had 3,979 overdue at hour 4, against 4,046 |
 | History is asked of three seats behind queues, and not seven | 15% less for histories. With the row above, the storm had 5,688 overdue at 13:00, against 3,993 |
