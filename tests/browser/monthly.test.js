@@ -57,6 +57,19 @@ test("a sheet is previewed, a bad one pays nobody, and a good one pays each line
   expect(await read(valley, "Ada", "pay-sheet", file, "--name", "Wages, March", "--accept")).toMatchObject({ count: 0 });
 });
 
+test("payments that a recovered handset is given again in another order are listed by their dates", async ({ valley }) => {
+  const pay = (id) => valley.cli("Ada", ["pay", "Bruno", id, "--id", id, "--wait"], PIN);
+  const now = async () => (await read(valley, "Ada", "account")).now_s;
+  await pay(1);
+  const first = await now();
+  await expect.poll(now).toBeGreaterThan(first + 30);
+  await pay(2);
+  await recover(valley);
+  await pay(2);
+  await pay(1);
+  expect((await read(valley, "Ada", "statement")).lines.map(({ amount }) => amount)).toEqual([-200, -100]);
+});
+
 test("a bill outlasts a sale, asks for what is left, and goes once it is paid or withdrawn", async ({ valley }) => {
   const hugo = await valley.open("Hugo", "bills");
   await follow(hugo, "Send a bill");

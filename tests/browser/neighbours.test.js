@@ -1,6 +1,6 @@
 // Offers and wants, groups and urgent calls.
 
-import { HOSTILE, expect, follow, heading, inspect, loseAnswer, press, problem, tab, test } from "./valley.js";
+import { HOSTILE, call, expect, follow, heading, inspect, loseAnswer, press, problem, tab, test } from "./valley.js";
 
 const dated = (valley, name) => expect.poll(async () => (await valley.api(name, "/v1/offers")).body.dated).toBe(true);
 const listing = (page, name) => page.getByRole("region", { name });
@@ -47,6 +47,17 @@ test("an offer reaches a neighbour, is found, leads to a payment, and is withdra
   await expect.poll(async () => (await valley.api("Ada", "/v1/offers")).body.lines.map(({ body }) => body)).toEqual(["A plumber, this week"]);
   for (const number of [1, 2, 3, 4, 5]) await valley.cli("Ada", ["offer", `Lot ${number}`]);
   await expect(valley.cli("Ada", ["offer", "Lot 6"])).rejects.toThrow("up to 5 offers and wants");
+});
+
+test("a handset with no date asks for a withdrawal again, and does not say that the line is gone", async ({ valley }) => {
+  await dated(valley, "Ada");
+  const [{ body: { id } }, { name: node }] = [await valley.api("Ada", "/v1/offers", { body: "Eggs" }), await valley.handset("Ada")];
+  await valley.mischief({ do: "kill", node });
+  const relays = (await call(valley.link, "/v1/valley")).body.nodes.filter(({ members }) => !members.length);
+  for (const { name } of relays) await valley.mischief({ do: "kill", node: name });
+  await valley.mischief({ do: "start", node });
+  await expect.poll(() => valley.api("Ada", "/v1/offers").then(({ body }) => body.dated, String)).toBe(false);
+  expect((await valley.api("Ada", `/v1/lines/${id}/withdraw`, {})).status).toBe(409);
 });
 
 test("a village's talk reaches a neighbour who was off, and no other village", async ({ valley }) => {

@@ -163,8 +163,9 @@ async fn publish(caller: Caller, author: Option<String>, terms: (Kind, u8), body
 async fn withdraw(caller: Caller, id: Result<Path<u64>, PathRejection>) -> Reply<()> {
     let (Path(id), sees) = (id?, caller.sees());
     let ask = move |turn: Turn<Handset>| {
-        let all = [Topic::Offers, Topic::Village].into_iter().filter_map(|it| turn.node.lines(it, turn.now));
-        let own = all.flatten().find(|it| it.id() == id && sees(it.slot.author)).ok_or(PostError::Unknown)?;
+        let lines = |topic| turn.node.lines(topic, turn.now).ok_or(PostError::NoDate);
+        let mut all = lines(Topic::Offers)?.into_iter().chain(lines(Topic::Village)?);
+        let own = all.find(|it| it.id() == id && sees(it.slot.author)).ok_or(PostError::Unknown)?;
         turn.node.withdraw_line(turn.now, id, own.slot.author)
     };
     Ok(Json(caller.handle.ask(ask).await??))

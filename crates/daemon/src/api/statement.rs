@@ -172,6 +172,8 @@ fn draw_up(
     let refunds = BTreeMap::from_iter(turn.node.given_back(own).into_iter().map(|it| (it.source, it)));
     let (charter, mut takings) = (turn.node.charter(), turn.node.held_takings());
     let (mut payments, mut past) = (payments_of(turn.node, own), past_lines(turn, own));
+    // One that is repeated on another disk goes back to its order's date.
+    payments.sort_by_key(|it| it.keyed_at);
     takings.retain(|held| held.taking.payee == own);
     if let Some(Period { trade, .. }) = &period {
         let line_of = |source| trade.get(&refunds.get(&source).filter(|it| it.ticks.moved.is_some())?.entry);
