@@ -149,7 +149,7 @@ pub struct Paid {
     pub payers_note: String,
     /// It may be an old payment that the handset had forgotten and an earlier day has counted.
     pub is_recovered: bool,
-    /// The date on its certificate, if it is for no sale and was made before the handset started.
+    /// The date on its certificate, if it was made before the handset started, and is recovered or for no sale.
     pub made_on: Option<Time>,
     /// The date on its certificate, which is its aggregator's word.
     pub stamped_on: Time,
@@ -254,8 +254,9 @@ impl Till {
 
         for paid in &mut till.paid {
             let Some((purse, held)) = own.zip(wallet.held(&paid.taking)) else { continue };
-            paid.made_on = recovered_from(held).filter(|&date| date > Time::ZERO && paid.for_sale.is_none());
             paid.is_recovered = purse.booking_of(held, charter) == Booking::Earlier;
+            let is_dated = paid.is_recovered || paid.for_sale.is_none();
+            paid.made_on = recovered_from(held).filter(|&date| date > Time::ZERO && is_dated);
         }
 
         // An earlier release dropped the sale from the link of an order whose random mark looked like a tag.
@@ -293,7 +294,7 @@ impl Till {
             // Nothing but their lost links told the parts of a sale that asked for no tag.
             *may_be_paid |=
                 !sale.number.is_borne() && Some(sale.opening.tick) < replaced_at && come_back >= owed;
-            *may_be_paid |= since.map(|held| &held.taking).any(may_pay_it)
+            *may_be_paid |= !sale.number.is_unique() && since.map(|held| &held.taking).any(may_pay_it)
                 || sale.customer.is_some()
                     && !sale.number.is_unique()
                     && takings.iter().any(may_have_paid_first_try)

@@ -33,7 +33,7 @@ fn a_proof_waits_while_the_votes_tell_of_dry_relays_but_not_for_ever() {
         seconds_to_spend(&mut exchange, 100, 6);
         seconds_to_spend(&mut exchange, 100, 6)
     });
-    assert!(ample < 120 && (300..900).contains(&dry), "{ample}, {dry}");
+    assert!(ample < 120 && (300..800).contains(&dry), "{ample}, {dry}");
 }
 
 /// Ann and Cat are of two wards, and have each paid the stall 100. It wants to spend 150.

@@ -308,6 +308,37 @@ fn a_sale_that_was_open_on_a_disk_from_a_week_ago_is_shown_as_paid() {
     assert_eq!((exchange.balance(VENDOR), verdicts(&mut exchange, [&sale])), (750, [Some(true)]));
 }
 
+/// A bill for 10.00, at a till that is restored a fortnight later to before Ann's 4.50. No link comes back with that.
+fn part_paid_bill_from_a_backup() -> Till {
+    let mut exchange = Exchange::new();
+    let sale = exchange.ring_up(SaleTerms::new(RequestId(1), VENDOR, amount(1000)));
+    let mut image = Writes::default();
+    SALES.put(&mut image, &sale.id, &sale);
+    let mut disk = exchange.copy_disk(VENDOR);
+    disk.extend(image.0.into_iter().map(|(key, value)| (key, value.unwrap())));
+    buy(&mut exchange, handset(ANN), sale.number.0);
+    exchange.wait_s(2 * WEEK_S);
+    exchange.restart_from(handset(VENDOR), noticed(disk));
+    exchange.settle();
+    let charter = exchange.charter.clone();
+    Till::of(exchange.wallet(VENDOR), VENDOR, vec![sale], &charter)
+}
+
+#[test]
+fn and_one_that_was_paid_in_part_is_known_to_be_unpaid() {
+    let till = part_paid_bill_from_a_backup();
+    assert_eq!((till.paid.len(), till.unpaid[0].may_be_paid), (1, false));
+}
+
+#[test]
+fn and_its_part_keeps_its_own_date() {
+    let part = &part_paid_bill_from_a_backup().paid[0];
+    assert_eq!(
+        (part.for_sale.is_some(), part.is_recovered, part.made_on),
+        (true, true, Some(part.stamped_on))
+    );
+}
+
 #[test]
 fn a_request_has_one_number_on_every_disk_and_its_repeat_is_paid_by_the_payment_of_its_first_try() {
     for is_back_before_repeat in [false, true] {
