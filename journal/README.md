@@ -157,5 +157,6 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [eased-tests.md](eased-tests.md) | Each test that was eased before 0.4.0, held against its earlier form |
 | [independent-check.md](independent-check.md) | The promises, checked from outside, on real processes |
 | [outside-runs.md](outside-runs.md) | What each run of the outside check found |
+| [seasons.md](seasons.md) | Months, neighbours and life's changes, checked from outside. A second reading of changed tests |
 | [power-cuts.md](power-cuts.md) | Real power cuts on several machines |
 | [first-working.md](first-working.md) | The first version that worked. Its figures are history |
