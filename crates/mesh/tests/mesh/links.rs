@@ -211,3 +211,18 @@ fn a_lost_handset_does_not_turn_to_a_spreading_factor_at_which_it_would_have_mis
     assert_eq!(listening_after(valley, 0, -14.5), Sf10);
     assert!(listening_after(valley, 0, 14.0) < Sf10);
 }
+
+#[test]
+fn a_keeper_whose_link_is_only_in_the_survey_always_leaves_the_last_hop_to_another() {
+    let surveyed = with_link(survey(), 6, EAST.0, Some(8.0));
+    let (atlas, true_links) =
+        (atlas_of(BAND, surveyed.clone(), &[EAST; 20]), with_link(surveyed, 7, EAST.0, None));
+    let is_prompt = |&seed: &u64| {
+        let valley = &mut Valley::with_links(atlas.clone(), &true_links, seed);
+        valley.send(7, address(RELAYS), Text, b"a letter");
+        valley.run(900);
+        valley.has(RELAYS, b"a letter")
+    };
+    let prompt = (0..20).filter(is_prompt).count();
+    assert!(prompt >= 19, "{prompt} of 20");
+}
