@@ -48,8 +48,7 @@ fn in_the_ebb_texts_have_half_of_the_reserve_and_batches_are_not_slowed_for_it()
         texts
     };
     let (full, ebbing) = (play(false), play(true));
-    // A frame is 0.14% of two hours' budget.
-    assert!(full >= 120 && ebbing >= full + 110, "{full}, {ebbing}");
+    assert!(ebbing > 3 * full, "{full}, {ebbing}");
 }
 
 #[test]
