@@ -75,6 +75,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [batch-cost.md](batch-cost.md) | A batch frame by frame, why its cost would not halve, and one rule for a dry ward | Yes |
 | [one-controller.md](one-controller.md) | One curve sets the batch interval, and a payer signs at once | Yes |
 | [away-from-market.md](away-from-market.md) | Neighbours gather longer and show a batch once, and a ward shows a chain of wages | Yes. Dues are not mended |
+| [twice-the-trade.md](twice-the-trade.md) | No order joins a queue twice, and twins are answered by a seal | Yes. Batches between markets are not built |
 | [evidence.md](evidence.md) | What proving takings costs, and what did not make it cheaper | Its wait for a rush gave way to the next row |
 | [hard-valleys.md](hard-valleys.md) | Proofs of takings wait for airtime, stray hamlets get tiny wards, and the gap among dry relays backs off | Yes. One forked valley still has too little room |
 | [receipts.md](receipts.md) | A rush's receipts, and certificates after the close | Yes |

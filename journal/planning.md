@@ -124,3 +124,9 @@ all from home, then took a median of 12 minutes with 39 members, and 9 with 23. 
 A plan now passes only if that burst meets the same aims, in the largest ward. Most plans are therefore *tight* until payments from home are gathered too.
 
 **A wrong first try** always played 50 payments. In a ward of two that is one handset sending all of them, which measures its duty cycle and not the valley.
+
+## Room to grow
+
+The model's loads say little of how far trade can grow, so `harrow plan` plays it: once, twice and four times the payments, until they miss the aims. It then plays that load with the relay that the model ranks first.
+Each run stops half an hour after its last payment, since a jammed day would take hours more. A small valley takes seconds, and so is played unasked. The doubled `market-day` alone took 22 minutes
+of a busy core with stand-in signatures, so there it takes `--room`. One run for each load is a rough guide near the knee.
