@@ -113,7 +113,7 @@ impl Desk {
         if turn.charter.member(payer).ward != self.ward || !offer.signature.is_point() {
             return None;
         }
-        let last_call = Band::of(turn).call_gap.mul_f32(harrow_base::knob(29, 1.0)) * LAST_CALLS;
+        let last_call = Band::of(turn).call_gap * LAST_CALLS;
         let is_busy = self.orders.len() >= BUSY_ORDERS
             && turn.now.since(self.opened_at) < last_call * self.orders.len() as u32;
         let has_room = self.has_room(turn, offer);
@@ -137,7 +137,7 @@ impl Desk {
                 plan.leaves_at.min((self.opened_at + plan.stay).max(turn.now + can_wait.max(STAY_MIN)));
         }
         self.taken.insert(payer, NAMINGS);
-        let at = turn.now.max(self.called_at + Band::of(turn).call_gap.mul_f32(harrow_base::knob(29, 1.0)));
+        let at = turn.now.max(self.called_at + Band::of(turn).call_gap);
         self.call_at.get_or_insert(at + CALL_SPREAD.mul_f32(turn.dice.random()));
         None
     }
@@ -194,14 +194,14 @@ impl Desk {
     /// It begins another frame only if, at its rate so far, it will use that well, and it has the airtime.
     fn has_room(&self, turn: &Turn, offer: SignedOrder) -> bool {
         let others = self.orders.iter().filter(|held| held.order.payer != offer.order.payer);
-        let frames = |bytes| (1..=(harrow_base::knob(10, FRAMES_MAX as f32) as usize)).find(|&frames| bytes + CALL_BYTES <= capacity(turn, frames));
+        let frames = |bytes| (1..=FRAMES_MAX).find(|&frames| bytes + CALL_BYTES <= capacity(turn, frames));
         let needed = length(turn, &Vec::from_iter(others.copied().chain([offer]))).and_then(frames);
         let (Some(needed), Some(before)) = (needed, length(turn, &self.orders)) else { return false };
         let gathered = before.saturating_sub(length(turn, &[offer]).unwrap_or(0));
         let wanted = turn.now.since(self.opened_at).mul_f32(LAST_FRAME_SHARE * capacity(turn, 1) as f32);
         let is_worth_it = self.plan.leaves_at.since(turn.now) * gathered as u32 >= wanted;
         frames(before) >= Some(needed)
-            || is_worth_it && turn.carrier.reserve() >= FRAME_AIRTIME.mul_f32(harrow_base::knob(9, 1.0)) * needed as u32
+            || is_worth_it && turn.carrier.reserve() >= FRAME_AIRTIME * needed as u32
     }
 }
 

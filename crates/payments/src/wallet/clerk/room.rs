@@ -261,12 +261,12 @@ impl Offers {
     fn is_room_empty(self, turn: &Turn) -> bool {
         let (band, doubt) = (Band::of(turn), self.rivals.min(RIVALS_DOUBT_MAX));
         self.in_silence >= band.silent_offers + doubt
-            && turn.now.since(self.silent_since) >= band.call_gap.mul_f32(harrow_base::knob(29, 1.0)) * 2 * doubt
+            && turn.now.since(self.silent_since) >= band.call_gap * 2 * doubt
     }
 
     /// In a busy room it spans two roll calls, since a second offer costs more than they do.
     fn answer_wait(self, turn: &Turn) -> Duration {
-        ANSWER_MARGIN + Band::of(turn).call_gap.mul_f32(harrow_base::knob(29, 1.0)) * if self.rivals > 0 { NAMINGS.into() } else { 1 }
+        ANSWER_MARGIN + Band::of(turn).call_gap * if self.rivals > 0 { NAMINGS.into() } else { 1 }
     }
 
     fn paused(self, turn: &mut Turn) -> Self {
