@@ -74,6 +74,8 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [round-trip.md](round-trip.md) | Where a batch's round trip goes, and what shortened it | Yes |
 | [batch-cost.md](batch-cost.md) | A batch frame by frame, why its cost would not halve, and one rule for a dry ward | Yes |
 | [one-controller.md](one-controller.md) | One curve sets the batch interval, and a payer signs at once | Yes |
+| [offers.md](offers.md) | An offer steers its contention window by the channel's idle slots | Yes |
+| [level-interval.md](level-interval.md) | Relays forecast a market's first hour, so the batch interval stays level | Yes |
 | [away-from-market.md](away-from-market.md) | Neighbours gather longer and show a batch once, and a ward shows a chain of wages | Yes. Dues are not mended |
 | [twice-the-trade.md](twice-the-trade.md) | No order joins a queue twice, and twins are answered by a seal | Yes. Batches between markets are not built |
 | [evidence.md](evidence.md) | What proving takings costs, and what did not make it cheaper | Its wait for a rush gave way to the next row |
