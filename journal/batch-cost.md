@@ -53,8 +53,9 @@ Sixteen channels in place of eight, as a bound on what a better use of channels 
 **Why copies side by side lose.** The first forwarder took an echo at SF10 88% of the time, and then 82%. Nobody took 1.0%, and then 1.8%. The likely cause is that a relay is deaf while it sends,
 so that one short frame of its own spoils every copy at once.
 
-**The rush** of valley 11 was forked at its start, three or four draws each. Its mean wait is 68 to 90 s as things are. Trusting echoes always, valuing a lost piece at ten frames, longer turns
-and parts 6 s apart all stayed within luck. Trusting echoes less (97 s) and pricing them higher (95 s) were worse. A far ward's frame then costs 4 to 6 s, and in some draws the relays round the market run dry.
+**The rush** of valley 11 was forked at its start, three to six draws each. Its mean wait is 68 to 118 s as things are, and about 80 s as a rule. Trusting echoes always, valuing a lost piece at ten frames,
+longer turns, dearer twins, other pauses before a retry and parts 6 s apart all stayed within luck. Trusting echoes less (97 s) and pricing their crowding at five times (95 s) or a tenth (109 s) were worse.
+A far ward's frame then costs 4 to 6 s, and in some draws the relays round the market run dry.
 
 ## What was kept
 
