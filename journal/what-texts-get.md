@@ -58,7 +58,19 @@ Handsets hear each other for about a kilometre, so crowds cannot join two villag
 
 ## The limit of pace
 
-Lifting it is in the commit *Let texts use all of a market's relays above the reserve*.
+Without it texts take all that is above the reserve, and relays tell of their queues, so routes go round them. These are pairs on one build, with the waits of `COUNTS` in seconds.
+In the last two a relay that has lent airtime to texts also tells payers that it is short of none.
+
+| | texts' p50 / p90, with the limit | without | payments' p50 / p90 / p99, with | without |
+|---|---|---|---|---|
+| `market-day` 12, to 14:00 | 134 / 3,591 | 86 / 2,233 | 42 / 69 / 106 | 44 / 73 / 107 |
+| `real-day` 6, to 14:00 | 512 / 5,801 | 351 / 4,327 | 54 / 102 / 328 | 54 / 95 / 219 |
+| `market-day` 5, to 12:00 | 221 / 3,242 | 159 / 1,852 | 44 / 72 / 109 | 44 / 75 / 118 |
+| `market-day` 11, to 12:00 | 193 / 2,941 | 143 / 2,062 | 49 / 88 / 247 | 52 / 104 / 282 |
+
+**It is not kept, since payments pay for it** in three valleys of four, though it is the largest gain that was found: 25 to 43% at p90. It is `e6a651e0`, and `e00cbaab` takes it back.
+**We guessed** that the cost was in what the controller is told. Mending that did not remove it. Prices are the next suspect: a relay with a backlog of texts is as dear to a payment as one that payments have spent.
+Lifting the limit only in the ebb was not tried.
 
 ## The end of the day
 
@@ -66,4 +78,8 @@ Lifting it is in the commit *Let texts use all of a market's relays above the re
 and the keeper passed on one piece in three, and none while busy. A keeper that has never heard its spot now always stands aside.
 
 Most texts that took over eight hours were far ones, which waited three hours at each of two or three relays. So a text now queues as if it had come no later than three hours after it was written.
+In that valley, texts that had waited over six hours by 21:10 fell from 733 to 329, and the far ones among them from 292 to 31. The p99 of those written in trade went from 26,469 to 22,599 s, and their p90 **from 5,515 to 6,706 s**.
+Both runs had no limit of pace, the second stopped at 22:00, and other work landed between them.
 
+**What is left.** Half of those 329 went from the square to another village by hand, were not delivered, and waited out their seven hours. Some still take over eight.
+Neither that day's end with the keeper's rule nor two markets on two days has been played.
