@@ -6,7 +6,7 @@ Runs have stand-in signatures, and each figure is one run. Waits are p50 / p99 i
 ## An early rush meets the proofs of takings
 
 Valley 11's rush comes at 08:35. In that first hour, proofs were a third of the ledger's airtime, on the fourteen relays round the market. Batches slow down when relays run dry, and proofs did not.
-A model that replays the day's payments gave the true count of proofs (76 vouchers and 78 certificates, for 93 and 82), and chose what to try.
+A model that replays the day's payments came near the true count of proofs (76 vouchers and 78 certificates, for 93 and 82), and chose what to try.
 
 | `real-day` 11 | waits | certificates and vouchers, relay seconds | stalls' payments unsigned for 2 minutes |
 |---|--:|--:|--:|
@@ -56,6 +56,17 @@ and rated `market-day` 11 far worse than either, since it knows nothing of echoe
 On `real-day` 6 ten shoppers' payments took over half an hour, and each payer had gone home. Such a payer waited up to three hours for neighbours unless the relays were idle, which on market day they never are.
 Only 171 payers were untold after 20 minutes, so now they ask unless relays are strained. With that, and the changes above, none took half an hour. The questions cost about 20 s of airtime.
 Two stalls' payments still took over an hour, and both were waiting for funds. About a hundred payers are still told after an hour, since their questions travel as texts. 97% are told within 240 s.
+It is not cured: `real-day` 11 still had at least 16 payments over an hour, eleven of them keyed in during the market's last 20 minutes. Relays are as slow to notice the close as they were.
+
+## All together
+
+At `d0403117`, which also has the new contention window. The earlier figures are from whole days with real signatures.
+
+| | before: p50 / p90 / p99 | after | unpaid |
+|---|--:|--:|--:|
+| `real-day` 11, to 15:00 | 58 / – / 938 | 54 / 101 / 282 | 15 |
+| `real-day-spread` 11, to 15:00 | 66 / 178 / 780 | 53 / 106 / 283 | 1 |
+| `real-day-forked` 11, to 20:00 | 486 / 80,640 / never | 82 / 780 / 4,098 | 0, for 1,813 at noon the next day |
 
 ## A false alarm
 
