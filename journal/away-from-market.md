@@ -55,6 +55,8 @@ With no wait after a single neighbour, the last of 50 took 218 s.
 With no market on, one of a single frame no longer does. Over all 24 runs that brought 220 s to 157, and 14 of them end within two minutes. Two still take over half an hour.
 In the one that was traced to its end, a payer in the market town took the burst for a market, and waited for neighbours to bring its receipt.
 
+**The hardest case is still missed.** That is the burst of `harrow plan` on seven relays and eight places, where twenty pay at one moment. With real signatures, in one run, its p50 went from 23 minutes to 4, and its p99 from 53 to 15.
+
 **Merging batches at a witness was priced, and not built.** It saves the votes, 0.6 s of 2.2. Each aggregator would then need the whole certificate in place of an aggregate vote, which costs that again.
 
 ## Dues are not mended

@@ -45,9 +45,10 @@ Copies of one `ordinary-day`, with 5% of payments and texts crossing, until noon
 | 1 | 72, 146 | 2.6, 8.9 | 12, 85 | 2.5, 8.1 | 1.8, 16 | 8 | 1.0 |
 | 2 | 108, 184 | 3.4, 7.9 | 18, 91 | 2.6, 6.5 | 1.8, 16 | 8 | 2.1 |
 | 4 | 119, 190 | 2.9, 7.7 | 19, 98 | 2.6, 12 | 1.8, 17 | 8 | 4.3 |
+| 4, none crossing | 100, 165 | 3.4, 10 | 16, 87 | 2.8, 8.0 | 1.8, 16 | 8 | 4.3 |
 
-Upkeep, disk and checking do not grow. **Two things do.** Every node holds the whole charter. And a valley's wards sign 3.4 times as many drafts in four valleys as in one, as they ask more wards for totals.
-Airtime rises with what crosses, which goes twenty hops, and local payments' p90 with it: 12, 16 and 52 s. Memory beyond the charter was not measured, and nor was a market day.
+Disk and checking do not grow, and upkeep hardly. **Three things do.** Every node holds the whole charter. And a valley's wards sign 3.4 times as many drafts in four valleys as in one, as they ask more wards for totals.
+A relay's airtime rises by two fifths even with nothing crossing. That was not traced: a joined valley also has six wards for five. Local payments' p90 is 12, 16, 52 and 28 s in the four rows. Memory beyond the charter was not measured, and nor was a market day.
 
 ## Batches between markets were priced, and not built
 
