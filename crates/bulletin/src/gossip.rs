@@ -31,9 +31,9 @@ const CROWD_GAP_S: u32 = 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Air {
     Free,
-    /// A market is at its height, or on elsewhere, or there is a jam. Only a member's own new line is said.
+    /// A market or a jam is on elsewhere. Only a member's own new line is said.
     Busy,
-    /// A quiet or ebbing market's crowd, in which every village differs from every other. Offers are said unasked, a few a minute.
+    /// A market's crowd, in which every village differs from every other. Offers are said unasked, a few a minute.
     Crowd,
     /// A rush, or the handset has business of its own or little airtime left. Nothing is said.
     Taken,

@@ -20,8 +20,6 @@ use crate::chassis::is_due;
 
 /// The bulletin leaves the rest of a handset's airtime to its payments and texts.
 const BULLETIN_SHARE: f32 = 0.5;
-/// A market whose relays have used less of their airtime has few certificates to call out on the common channel.
-const IDLE_SCARCITY: f32 = 0.25;
 const NO_NOTICES: [Notice; 0] = [];
 
 pub(super) struct Swapping {
@@ -82,8 +80,7 @@ impl Handset {
         if wallet.is_trading() || wallet.is_rush(now) || mesh.load(now).0 > BULLETIN_SHARE {
             Air::Taken
         } else if mesh.is_in_crowd(now) {
-            let has_room = mesh.is_market_ebbing(now) || mesh.scarcity(now) < IDLE_SCARCITY;
-            if has_room { Air::Crowd } else { Air::Busy }
+            Air::Crowd
         } else if mesh.is_market_day(now) || mesh.is_jammed(now, Port::Ledger) {
             Air::Busy
         } else {
