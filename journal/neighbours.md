@@ -17,3 +17,40 @@ A new user could not find a plumber, write to their village or call for help. Th
 The mesh's part is that a broadcast on the post's port says so, and that `Class::Sync` between handsets is no aside and is not demoted in a crowd.
 
 Two mistakes were found in reading, before any test. A clock that began again from zero reopened a month-old unanswered call, so a call's lapse is now saved. The same clock made old calls count against today's limit, which would have refused a real one.
+
+## What they cost a market
+
+`cargo run --profile trial -p harrow-sim --features stand-in --example neighbours DAY SEED OFFERS CALLS END_H`, on `market-day`, one run each. The load is 500 offers, and a call to two wardens every six minutes from 08:00 to 14:00. Groups are texts, and village talk was not played. Waits are the payments' p50 / p90 / p99 in seconds.
+
+| valley, seed, until | build | neither | offers and calls |
+|---|---|---|---|
+| 5, 5, 16:00 | before 47b19857 was rebased | 43.2 / 77 / 119 | 44.1 / 81 / 124 |
+| 6, 6, 16:00 | the same | 48.2 / 91 / 153 | 49.6 / 92 / 139 |
+| 11, 11, 16:00 | d5fdebea | 45.5 / 77 / 121 | 46.7 / 91 / 234 |
+| 11, 111, 13:00 | d5fdebea | 46.6 / 81 / 177 | 48.9 / 86 / 183 |
+| 11, 112, 13:00 | d5fdebea | 45.5 / 78 / 124 | 48.2 / 91 / 241 |
+
+**The aim of no slower a market is missed:** the median is 1 to 3 s longer in all five, and the p99 doubles in two. The relays' airtime differs by −1.2 to +1.7%.
+
+| on the last of those rows | waits | offers on the median handset |
+|---|---|--:|
+| Offers alone | 45.9 / 82 / 172 | 172 |
+| Calls alone | 48.4 / 88 / 296 | |
+| Both, with no offers in the crowd until trade ebbs | 48.6 / 86 / 208, and 47.3 / 80 / 164 with seed 111 | 28, and 25 |
+
+The first guess was the offers, since they share the channel on which certificates are called out. The third row, "Keep offers off a market's channel until its trade ebbs", tried that and was reverted. By one run each it is rather the calls, which go ahead of batches at relays that have nothing to spare. Ten an hour is far more than a valley should see, and a lighter load was not played. Not tried: repeating a call less often while the mesh may still hold it.
+
+By 16:00 the median handset had 153 to 194 of the 500 offers. A call reached a warden of the caller's village in 1 s at the median and 116 to 130 s at p90, and one elsewhere in 6 to 9 s and 115 to 140 s. The slowest took 31 minutes, and every call reached at least one warden.
+
+## On real processes
+
+One run of `harrow demo --quiet --speed 10`, by its eight relays' `airtime_used_s` over five minutes. Idle, they sent for 0.17 s before and 0.29 s after.
+
+| | relays' airtime, s, with the idle |
+|---|--:|
+| Three offers and three lines of talk | 0.25 |
+| A text to a group of four, in three villages | 0.31 |
+| A call to two wardens, and one answer | 0.81 |
+| An amendment that moves a household | 9.65 |
+
+The fuzzer `neighbours` ran 168,000 inputs with no crash.
