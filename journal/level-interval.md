@@ -53,7 +53,29 @@ A low floor buys little, since the feedback takes it back, and the texts pay. It
   most such batches are slow and not lost, in relays that have nothing to spare.
 - **Sixty deputies for 24, or two frames at most for an aggregator with little airtime:** within luck.
 
+## All together
+
+At `aeb9ad7b`, which also has the day's other work, against `5ed3264c`. That had batches of three frames, 3.5 s apart.
+
+| p50 / p90 / p99 | before | after |
+|---|--:|--:|
+| Valley 5, to 10:17 | 48 / 84 / 137 | 47 / 76 / 126 |
+| Valley 12, to 10:50 | 46 / 83 / 146 | 45 / 73 / 127 |
+| `real-day` 11, to 10:00 | 83 / 449 / 1,167 | 62 / 125 / 349 |
+| Valley 11, to 10:00 | 54 / 108 / 202 | 57 / 137 / 415 |
+| Its p99 to 09:10, in three draws of luck | 230, 301, 460 | 286, 814, 1,204 |
+
+So valley 11 had got worse. Quicker offers and quicker frames put its rush on the relays in less time, where frames collide and cost double, and they ran dry. The two worst draws again, to 09:03:
+
+| | p99 |
+|---|--:|
+| **Four frames, 5 s apart, as before** | 372 (one draw) |
+| A forecast down to 4.8 s for 6.3, and a ceiling of 2.6 for 2.2, so a first hour at 83 s | 414, 203 |
+| Both | 246, 252 |
+
+Only the first was taken, and it was not played in other valleys. The second slows every valley's first hour, and like settings cost valley 12 and `real-day` 6 about a quarter of their 200th.
+
 ## What is left
 
-A rush still dries valley 11's relays in some runs. A second payment that follows a slow batch now brings the next forward by its wait, which was not measured by itself.
+A second payment that follows a slow batch now brings the next forward by its wait, which was not measured by itself.
 `Bustle` stays, since receipts and deliveries go by its counts.

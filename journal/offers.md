@@ -39,11 +39,12 @@ Three draws of luck each, forked just before the rush:
 | | the rush's p90 | the 200th slowest | relay ms a payment |
 |---|--:|--:|--:|
 | A roll call every 0.9 s, four frames 5 s apart | 134 to 148 | 139 to 149 | 261 |
-| Every 1.6 s | 102 to 128 | 106 to 124 | 251 |
-| **And three frames, 3.5 s apart** | 99 to 121 | 105 to 121 | 254 |
+| **Every 1.6 s** | 102 to 128 | 106 to 124 | 251 |
+| And three frames, 3.5 s apart | 99 to 121 | 105 to 121 | 254 |
 | And two frames | 88 to 105 | 102 to 124 | 259 |
 
 Two frames look best here, but spend the reserve that the next half hour needs: on `real-day` 6 the p99 to 10:33 was 417 s for 321. One frame queued for 106 s on average.
+Three frames were taken, and [given up again](level-interval.md#all-together).
 
 ## Not built
 
