@@ -284,6 +284,8 @@ def closure(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Handset
         valley.stage("the desk closes it", lambda: status(sam, "steward/close", {"slip": short}) == 200 or status(sam, "steward/close", {"slip": slip}) == 200 or valley.sleep(60))
         sam.restart()
         valley.holds("the slip is good once", post(sam, "steward/close", {"slip": slip}), None)
+        # Until then the old terms may apply.
+        valley.comes_to("the closure is in force", lambda: [it["in_force"] for it in get(sam, "steward")["amendments"] if it.get("heir")], [True], 1)
         valley.holds("the heir spends a part", outcome(farm, "eve", 1000), "completed")
     puts_back(farm, image)
     valley.holds("the heir's old image spends more than is left, and then all", [outcome(farm, "eve", it) for it in (2702, 2701)], ["refused", "completed"])
