@@ -290,9 +290,12 @@ def closure(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Handset
     puts_back(farm, image)
     valley.holds("the heir's old image spends more than is left, and then all", [outcome(farm, "eve", it) for it in (2702, 2701)], ["refused", "completed"])
     books_agree(valley, {"sam": 0, "ann": 0, "bob": 0, "cat": 0, "dan": 0, "eve": 0}, [valley.month(0)])
+    # A payment that is pending as a month ends may be in different months of a statement and of the report.
     backup = sam.save_backup()
+    cat.start()
+    valley.comes_to("her handset turns up, and is given the last payment", lambda: paid(cat, "ann"), [701, 3000])
     valley.leap(1, 3)
-    sam.recover(backup), farm.recover(), cat.start()
+    sam.recover(backup), farm.recover()
     sam.amend("leave", member="cat", leaving=False)
     valley.holds("the slip is no good once she is back", post(sam, "steward/close", {"slip": slip}), None)
     valley.sleep(600)
