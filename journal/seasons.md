@@ -29,6 +29,9 @@ Each breach is mended, and has a test that failed before.
 **One disagreement stays, by design.** A desk that is restored to before its only audit, after the wards have dropped those certificates, books the payments by totals in the month of its next audit.
 A closure keeps its own date, so the earlier month's report then has the closed account in debt by that sum.
 
+Two checks of `closure` were wrong, and were replaced. It had the heir spend before the amendment was in force, which took 11 minutes across the desk's restart.
+And it left a payment pending over a month's end, which the statement and the report [may date differently](../docs/steward.md#the-months-report). A check of `doubts` did not wait for a receipt.
+
 Not played: the limit of 1,000 orders, a market, a village's talk under faults, and a pocket handset. A leap of a month is 40 to the radios, so every leap closes the books.
 
 ## Changed tests, read a second time
@@ -43,3 +46,6 @@ Not played: the limit of 1,000 orders, a market, a village's talk under faults, 
 | `9e060918`, a checked balance counts all or none | Yes. The two payments still share a stamp, and the voucher counts one |
 | `bca5d304`, a proof's wait | Its window had grown from 500 to 600 s. It is 500 again |
 | `4abddf97`, the batch interval | **Eased,** with the rule that it measures: steps of 6/5 for 5/4, and 7 s in hand for 5. Neither is a fault test |
+| `507a1fef`, a text in a stallholder's corner | The test went with its mechanism, which no page still promises |
+| `2e9fb766`, a voucher's wait. `66c6234c`, a payer who has gone home | Yes. The set-ups follow the new rules, and the limits are the same |
+| `0e140128`, one deputy is enough | One for each of up to two sendings. The limits on all copies are the same |

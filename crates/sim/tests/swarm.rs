@@ -118,6 +118,16 @@ fn they_hold_too_with_old_copies_and_cheats_beside_dead_witnesses_and_for_a_stew
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
 
+/// One seat is dead. Four restart within minutes, and one of them is put back to a backup twice. See `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the ward stays halted")]
+fn a_ward_whose_keepers_vouch_goes_on_though_one_seat_is_dead_and_one_was_put_back_twice() {
+    let trial = || Trial::draw_with_deaths_and_rivals(920_001);
+    assert_eq!(trial().with_marks().play(()).failures, [""; 0]);
+    let failures = trial().play(()).failures;
+    assert!(!failures.iter().any(|it| it.contains("nothing stays pending")), "the ward stays halted");
+}
+
 #[test]
 fn the_promises_hold_in_a_ward_that_is_large_enough_to_share_claims() {
     let verdicts: Vec<_> =
