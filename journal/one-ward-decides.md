@@ -60,3 +60,15 @@ With 70 relays a start cost the desk 5.2 s and the relays 70 s, and now costs 0.
 - In a jam a freeze takes 12 to 41 minutes to be decided, since the desk has no airtime in hand and asks again every ten minutes. Its urgent questions are classed as queries, so that its radio waits for the answer.
   Over twelve moments in one jam that took the mean from 32 to 21 minutes, and the worst from 69 to 41. Classed as orders they gained nothing.
 - Repeats of an amendment's pieces still do not count against the desk's budget ([731](bugs/731-a-freeze-waits-for-airtime.md)).
+
+## Reports wait for the first reading
+
+A desk that starts with its whole valley, on one channel, asked the relays for reports while it still awaited the seats' promises. Neither had airtime.
+We restarted the desk of swarm seed 190 at 256 moments, and looked once a minute.
+
+| | ready after, mean / worst | later than half an hour |
+|---|---|--:|
+| Before | 1,344 / 2,220 s | 7 |
+| **Reports give way while the seats are being asked** | 1,218 / 1,680 s | 0 |
+
+Sending the question round a circuit, as a proposal goes, gained 3% in 64 draws. It was not kept.

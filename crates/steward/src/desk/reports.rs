@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Asker;
 use super::progress::wards_concerned;
+use super::proposer::Proposer;
 use crate::message::{Coverage, CurbPage, Question, Report};
 use crate::pace::{Bucket, QUESTION_BYTES, QUEUE_LIFE, RoutineBudget, affordable, after_patience, is_idle};
 use crate::parameters::health::IN_TOUCH_GAP;
@@ -224,7 +225,7 @@ impl Reports {
         turn: &mut Turn,
         asker: &mut Asker,
         budget: &mut RoutineBudget,
-        is_level: bool,
+        proposer: &Proposer,
         head_heard_at: Time,
     ) {
         if self.due().is_none_or(|due| turn.now < due) {
@@ -236,7 +237,9 @@ impl Reports {
             let (edition, coverage) = self.holding(relay, charter);
             // A relay that has not answered may have lost its disk, and then has no airtime for a mere report.
             let again = || CurbPage::whole(charter, relay, edition).filter(|_| round.is_awaited);
-            let curbs = CurbPage::next(charter, relay, edition, coverage).or_else(again).filter(|_| is_level);
+            let curbs = CurbPage::next(charter, relay, edition, coverage)
+                .or_else(again)
+                .filter(|_| proposer.is_level());
             let need = match &curbs {
                 Some(page) if page.is_urgent(self.urgent_limits_until) => Need::Curb,
                 Some(_) => Need::RoutineCurb,
@@ -250,7 +253,8 @@ impl Reports {
         due.sort_by_key(|&(rank, ..)| rank);
 
         let ((count, urgency), has_budget) = (affordable(turn), budget.allows(turn));
-        let gives_way = budget.is_amendments_turn();
+        // A desk that has just started can sign nothing until the seats have answered it.
+        let gives_way = budget.is_amendments_turn() || proposer.is_still_asking(now, false);
         let is_prompt = is_idle(turn) && !turn.carrier.is_jammed() && count > 0;
         let answers = charter.relays_in_service().filter_map(|relay| self.answered_at(relay));
         let is_in_touch = now.since(answers.fold(head_heard_at, Time::max)) < IN_TOUCH_GAP;
