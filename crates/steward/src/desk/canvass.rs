@@ -154,6 +154,12 @@ impl Canvass {
     }
 
     pub fn discount_questions(&mut self, before: Time) {
-        self.voters.values_mut().for_each(|it| it.unanswered.retain(|&at| at >= before));
+        for voter in self.voters.values_mut().filter(|it| !it.unanswered.is_empty()) {
+            voter.unanswered.retain(|&at| at >= before);
+            // Otherwise it would pass for a seat that has answered.
+            if voter.unanswered.is_empty() {
+                voter.tries = 0;
+            }
+        }
     }
 }
