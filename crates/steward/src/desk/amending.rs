@@ -121,10 +121,6 @@ impl Desk {
             self.advance(turn, reader)
         })?;
         let charter = accept(turn, &amendment).expect("the desk has checked what it signs");
-        if let Change::Replace { relay, .. } = amendment.change {
-            self.reports.forget(turn, relay);
-            self.health.forget(turn, relay);
-        }
         self.spread(turn, reader, &amendment, &charter);
         Some(charter)
     }
@@ -189,7 +185,6 @@ impl Desk {
                 reader.gossip.call(Address::Handset(handset), turn.now + CRY_WAIT);
             }
         }
-        self.reports.follow(turn, amendment, charter);
     }
 
     /// A new relay counts as one of its ward's faulty witnesses until it has caught up. Only a ward's last replacement can

@@ -161,9 +161,9 @@ impl Reports {
     }
 
     /// Asks those whom the amendment concerns until they hold it.
-    pub fn follow(&mut self, turn: &mut Turn, amendment: &Amendment, amended: &Charter) {
+    pub fn follow(&mut self, turn: &mut Turn, amendment: &Amendment) {
         let at = after_patience(turn, SPREADING);
-        for ward in wards_concerned(&amendment.change, amended) {
+        for ward in wards_concerned(&amendment.change, turn.charter) {
             turn.charter.ward(ward).seats.into_iter().for_each(|seat| self.ask_by(seat, at));
         }
         if let Change::Replace { relay, .. } = amendment.change {
