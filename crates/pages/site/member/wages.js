@@ -30,7 +30,7 @@ async function preview(file, { name }) {
     faults,
     obstacle: t`Nobody is paid`,
     label: t`Pay ${money(total)}`,
-    accept: count ? () => send(true).then(() => t`They are on their way, and thirty take about half an hour. Your statement shows how each stands.`) : null,
+    accept: count ? () => send(true).then(() => t`They are on their way, and thirty take a few minutes. Your statement shows how each stands.`) : null,
   };
 }
 

@@ -486,7 +486,7 @@ export default {
   "Their handset has not confirmed it yet: it may be off, or out of reach.": "لم يؤكدها جهاز المستلم بعد: ربما هو مطفأ أو خارج المدى.",
   "There are more. Type a word to find them.": "هناك المزيد. اكتب كلمة لتجده.",
   "These are new words. Those that you were shown before open nothing: cross them out.": "هذه كلمات جديدة. التي عُرضت عليك من قبل لا تفتح شيئًا: اشطبها.",
-  "They are on their way, and thirty take about half an hour. Your statement shows how each stands.": "هي في الطريق، وتستغرق الثلاثون نحو نصف ساعة. يبيّن كشف حسابك حال كل منها.",
+  "They are on their way, and thirty take a few minutes. Your statement shows how each stands.": "هي في الطريق، وتستغرق الثلاثون بضع دقائق. يبيّن كشف حسابك حال كل منها.",
   "They are your account. They are kept nowhere else, and nobody else should see them.": "إنها حسابك. لا تُحفظ في أي مكان آخر، ويجب ألا يراها أحد غيرك.",
   "They have confirmed it.": "أكّد المستلم وصولها.",
   "They scan it, and show you a code in return. Scan that with this phone’s camera.": "سيمسحه ثم يريك رمزًا آخر. امسحه بكاميرا هذا الهاتف.",

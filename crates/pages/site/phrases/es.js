@@ -486,7 +486,7 @@ export default {
   "Their handset has not confirmed it yet: it may be off, or out of reach.": "Su aparato aún no lo ha confirmado: puede estar apagado o fuera de alcance.",
   "There are more. Type a word to find them.": "Hay más. Escribe una palabra para encontrarlas.",
   "These are new words. Those that you were shown before open nothing: cross them out.": "Estas palabras son nuevas. Las que viste antes no abren nada: táchalas.",
-  "They are on their way, and thirty take about half an hour. Your statement shows how each stands.": "Están en camino, y treinta tardan una media hora. Tu extracto muestra cómo va cada uno.",
+  "They are on their way, and thirty take a few minutes. Your statement shows how each stands.": "Están en camino, y treinta tardan unos minutos. Tu extracto muestra cómo va cada uno.",
   "They are your account. They are kept nowhere else, and nobody else should see them.": "Son tu cuenta. No se guardan en ningún otro sitio, y nadie más debe verlas.",
   "They have confirmed it.": "Lo ha confirmado.",
   "They scan it, and show you a code in return. Scan that with this phone’s camera.": "Lo escanearán y te enseñarán otro código. Escanéalo con la cámara de este teléfono.",
