@@ -72,3 +72,6 @@ We restarted the desk of swarm seed 190 at 256 moments, and looked once a minute
 | **Reports give way while the seats are being asked** | 1,218 / 1,680 s | 0 |
 
 Sending the question round a circuit, as a proposal goes, gained 3% in 64 draws. It was not kept.
+
+Swarm seed 13 then showed a desk that heard its own amendment from a relay, before the votes on it. It followed up only what its votes decided, so it
+asked nobody about that one, and kept a replaced relay's report for the successor. Every amendment is now followed as the handset takes it up.
