@@ -49,8 +49,10 @@ Not played: the limit of 1,000 orders, a market, a village's talk under faults, 
 | `507a1fef`, a text in a stallholder's corner | The test went with its mechanism, which no page still promises |
 | `2e9fb766`, a voucher's wait. `66c6234c`, a payer who has gone home | Yes. The set-ups follow the new rules, and the limits are the same |
 | `0e140128`, one deputy is enough | One for each of up to two sendings. The limits on all copies are the same |
+| `768cf07b`, a tape's frames | Yes. It compares each frame where it counted them, and only the last before the cut may be missing |
 
 ## The last run
 
 At `7e262c9a` the seven plays kept all 301 cases. The swarm passed seeds 1 to 12 in 15 modes and 1 to 4 with `--days 10`, and 179 of 180 fresh ones.
 `--deaths --rivals` 920001 leaves a ward halted, with no sum wrong. It does so on the day's first build too, and is [a known issue](../docs/known-issues.md).
+At `72faefaa`, after a change to the desk, `--steward` and `--growth` passed 24 seeds each, and as many with `--cold`.
