@@ -127,6 +127,7 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | file | the decision | does it stand? |
 |---|---|---|
 | [pages.md](pages.md) | The pages are plain modules over the public API | Yes. Pairing sales by amount gave way to sale links |
+| [phrases.md](phrases.md) | English stays in the code, as the key of each language's table | Yes |
 | [pairing.md](pairing.md) | A phone is the handset's screen | Yes |
 | [founding.md](founding.md) | An exchange is founded from a map, and members join by codes | Yes |
 | [steward.md](steward.md), [growing-the-exchange.md](growing-the-exchange.md) | The charter is amended while nodes lag | Yes |
