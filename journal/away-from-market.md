@@ -68,3 +68,17 @@ Holding fresh payments in a jam for their spot's time slot, and their questions 
 The first lone batches had filled the queues before there was word of a jam, and 4,000 notes took 700 s of the relays' time.
 
 The aim needs about ten orders in each showing. No spot has that many in 15 minutes, so the ward would have to merge them, and show a busy payee one certificate for all. [Dues](../docs/monthly.md) are spread over a month's nights instead.
+
+## The interval at home
+
+At 75 s, a test of `harrow plan` had passed by luck: in its one-village valley the burst's median missed the plan's own aim of 75 s, with the relays at 12%.
+We planned that valley at eight sizes, and played `burst` with seeds 41 to 48. Signatures were real.
+
+| interval | that valley's median | sizes within the aim | `burst`: p90, and the two worst p99s |
+|--:|---|--:|---|
+| 75 s | 49 to 116 s | 1 | 69 to 96 s; 109 and 437 s |
+| 55 s | 53 to 82 s | 6 | 58 to 145 s; 109 and 180 s |
+| **45 s** | 50 to 71 s | 8 | 50 to 78 s; 96 and 783 s |
+| 35 s | 38 to 57 s | 8 | 35 to 93 s; 94 and 249 s |
+
+We took the longest that meets the aim, since a shorter one costs a large valley more batches. That cost was not measured.
