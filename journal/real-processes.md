@@ -202,3 +202,12 @@ At `aa61ca83` the simulator plays seed 1 of that cut in 64 / 445 s, and pays eve
 ## With marks, and balances that are looked at
 
 **The question.** Do 1,000 and 3,070 processes now end clean, with three relays killed at the peak? Both need a machine that does nothing else.
+
+**The run.** At `5ed3264c`, once each, side by side on 32 cores, with up to 24 simulated days beside them at a low priority. The whole valley's day was cut as before, and drawn afresh.
+
+| | payments' p50 / p90 / p99 | in the rush | unpaid | at the end |
+|---|---|---|--:|---|
+| 3,070 processes | 90 / 731 / 10,774 s | 86 / 520 / 8,236 s | 0 of 2,847 | 75 stored texts not acknowledged, and 3,328 balances unchecked |
+
+Every payment is now made, but **it does not end clean.** All members look at their balances at once when the last payment has ended, and that was minutes before the run's end.
+In the real-time stretch 0.0% of deliveries were late, and outside it 3.3%.

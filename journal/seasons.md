@@ -56,5 +56,6 @@ Not played: the limit of 1,000 orders, a market, a village's talk under faults, 
 At `7e262c9a` the seven plays kept all 301 cases. The swarm passed seeds 1 to 12 in 15 modes and 1 to 4 with `--days 10`, and 179 of 180 fresh ones.
 `--deaths --rivals` 920001 leaves a ward halted, with no sum wrong. It does so on the day's first build too, and is [a known issue](../docs/known-issues.md).
 The shorter interval at home threw that seed's dice again, and mended nothing. Of seeds 920001 to 922000, 920954 then failed in the same way, as it does on the first build, and is now the test.
-920309 and 920990 failed otherwise, and were not traced. All three pass with marks.
+920309 failed otherwise, and was not traced. In 920990 a restored handset lacked a taking of 10.00, spent 10.00 on one payment, received 10.00 more, and 19 s later refused
+another of 10.00. It fetched the first taking 24 minutes after that. All three pass with marks.
 At `72faefaa`, after a change to the desk, `--steward` and `--growth` passed 24 seeds each, and as many with `--cold`.
