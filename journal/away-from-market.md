@@ -74,11 +74,15 @@ The aim needs about ten orders in each showing. No spot has that many in 15 minu
 At 75 s, a test of `harrow plan` had passed by luck: in its one-village valley the burst's median missed the plan's own aim of 75 s, with the relays at 12%.
 We planned that valley at eight sizes, and played `burst` with seeds 41 to 48. Signatures were real.
 
-| interval | that valley's median | sizes within the aim | `burst`: p90, and the two worst p99s |
-|--:|---|--:|---|
-| 75 s | 49 to 116 s | 1 | 69 to 96 s; 109 and 437 s |
-| 55 s | 53 to 82 s | 6 | 58 to 145 s; 109 and 180 s |
-| **45 s** | 50 to 71 s | 8 | 50 to 78 s; 96 and 783 s |
-| 35 s | 38 to 57 s | 8 | 35 to 93 s; 94 and 249 s |
+The founding guide's valley, with two villages, was then planned at six sizes too. Before this work its median was 39 to 62 s, and its p99 up to 10 minutes.
 
-We took the longest that meets the aim, since a shorter one costs a large valley more batches. That cost was not measured.
+| interval | one village: median | the guide's valley | `burst`: p90 | its p99s over two minutes |
+|--:|---|---|---|---|
+| 75 s | 49 to 116 s | 92 s to 2 min | 69 to 96 s | 437 s |
+| 55 s | 53 to 82 s | not played | 58 to 145 s | 180 s |
+| 45 s | 50 to 71 s | 60 to 99 s | 50 to 78 s | 783 s |
+| 35 s | 38 to 57 s | 57 to 85 s | 35 to 93 s | 249 s |
+| **25 s** | 30 to 41 s | 48 to 64 s | 37 to 186 s | 316, 372, 425 and 504 s |
+
+We took the longest with which both valleys meet the plan's aims. **It costs `burst` its tail,** in four runs of eight against one. The figures above this section are for 75 s.
+An interval that follows the ward's airtime, as at a market, should give both.
