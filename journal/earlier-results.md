@@ -2,6 +2,50 @@
 
 [results.md](../docs/results.md) has the method, and the present figures.
 
+## With long batches and disk marks
+
+    harrow sim SCENARIO --out RUN
+
+`aa61ca83`, one run each to noon on the next day. The valleys are the reference generator's, each drawn with its own number as seed, and nothing was tuned on them. Luck can move a p99 severalfold.
+Every payment is for a sale at the payee's till, if that is on. Every affordable payment was made.
+
+| day | payments' p50 / p90 / p99 | under 0.5.0 | texts' p50 / p90 | under 0.5.0 | relays' airtime, s | under 0.5.0 |
+|---|---|---|---|---|--:|--:|
+| `market-day`, valley 11 | 47 / 85 / 156 | 71 / 556 / 1,353 | 167 / 5,429 | 199 / 5,200 | 29,712 | 27,988 |
+| valley 12 | 44 / 78 / 134 | 62 / 121 / 734 | 138 / 4,123 | 128 / 3,665 | 29,600 | 27,329 |
+| valley 13 | 38 / 65 / 99 | 56 / 93 / 151 | 127 / 3,787 | 113 / 3,052 | 29,184 | 28,017 |
+| `real-day`, valley 11 | 58 / 178 / 938 | 238 / 1,284 / 8,991 | 727 / 10,211 | 1,396 / 20,389 | 36,887 | 43,214 |
+| valley 12 | 49 / 89 / 132 | 71 / 287 / 1,983 | 590 / 9,859 | 725 / 13,371 | 31,812 | 35,201 |
+| valley 13 | 52 / 94 / 159 | 153 / 1,216 / 21,285 | 654 / 8,667 | 1,254 / 17,128 | 31,985 | 40,113 |
+
+In `real-day` 11, 19 texts were still on their way at the end. In that valley and the next, 130 and 1,638 balances had not been checked. The other runs kept every promise.
+
+**0.4.0 still has the shorter tail.** It and `5412effd` played those six days in turn, with seeds 101 to 103, to ten minutes after the close. The geometric mean of the six p99s was 164, 178 and 163 s under 0.4.0, and 204, 202 and 186 s.
+Valley 11 makes the difference. The p50 is now lower in all 18 pairs.
+
+### Harder days
+
+The same method, at `1c41df35`, with seed 11. What is left at the end is pending, and not lost.
+
+| day | payments' p50 / p90 / p99 | texts' p50 / p90 | left at the end |
+|---|---|---|---|
+| `real-day-dales` | 39 / 72 / 121 | 341 / 8,897 | 28 texts |
+| `real-day-spread` | 66 / 178 / 780 | 610 / 10,081 | Nothing |
+| `real-day-forked` | 486 / 80,640 / never | 1,046 / 18,881 | 1,813 payments and 4,251 texts |
+| `real-day-shuffled` | 48 / 98 / 199 | 863 / 10,205 | 273 texts |
+| `real-day-two-rushes` | 45 / 90 / 192 | 815 / 10,006 | 434 texts |
+| `real-day-failure` | 101 / 1,432 / 3,351 | 1,604 / 14,672 | Nothing |
+| The same, in valley 12 | 67 / 807 / 3,934 | 728 / 14,126 | Nothing |
+| `market-day-double` | 1,527 / 5,685 / 56,389 | 5,855 / 41,667 | 180 texts |
+| `market-day-storm` | 1,462 / 55,166 / never | 2,195 / 53,467 | 650 payments, and over 1% of the texts |
+| `market-day-one-channel` | 2,251 / 38,024 / never | 5,386 / 69,936 | 288 payments, and over 1% of the texts |
+| `market-hour`, which opens as its radios start | never | 3,137 / 9,552 | 3,895 of 5,428 payments, after four hours |
+| `market-day` in Russian, with [a sample](../docs/founding.md#another-language) of 200 kB | 47 / 92 / 224 | 159 / 4,931 | Nothing |
+| The same with no sample | 49 / 98 / 214 | 501 / 13,758 | 1,085 texts |
+| `ordinary-day` | 7 / 14 / 31 | 2 / 50 | Nothing |
+
+In the forked valley the checker also put one account below its limit. That was [a false alarm](hard-valleys.md).
+
 ## With leases, and batches of one frame
 
     harrow sim SCENARIO --out RUN

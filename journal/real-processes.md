@@ -208,6 +208,7 @@ At `aa61ca83` the simulator plays seed 1 of that cut in 64 / 445 s, and pays eve
 | | payments' p50 / p90 / p99 | in the rush | unpaid | at the end |
 |---|---|---|--:|---|
 | 3,070 processes | 90 / 731 / 10,774 s | 86 / 520 / 8,236 s | 0 of 2,847 | 75 stored texts not acknowledged, and 3,328 balances unchecked |
+| 1,000, `market-hour-warm-outage` 1 | 49 / 107 / 187 s | 70 / 135 / 195 s | 0 of 5,436 | Every promise kept, and 26 balances unchecked |
 
-Every payment is now made, but **it does not end clean.** All members look at their balances at once when the last payment has ended, and that was minutes before the run's end.
+Every payment is now made, but **neither ends clean.** All members look at their balances at once when the last payment has ended, which in the whole valley took four hours.
 In the real-time stretch 0.0% of deliveries were late, and outside it 3.3%.

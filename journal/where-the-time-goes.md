@@ -130,3 +130,26 @@ The median is five to seven times the limit, and the p99 nine to twelve times. T
 **What stands in the way.** Gathering is still over half of the mean wait. A batch still costs about 3 s against a bound of 1.8 s ([round-trip.md](round-trip.md)), and the busiest relays hold a text for want of airtime
 over nine tenths of the time, so a shorter interval is paid for by the texts. Offers now take nearly a minute at p99, and they still have one lane for each ward.
 `real-day` 11, with a p99 of 938 s, and the forked valley, which jams, were not traced. To ten minutes after the close, that valley left 6,210 payments unpaid, and 6,725 under 0.5.0.
+
+## After offers by carrier sense, and paced proofs
+
+`7e262c9a`, with real signatures, one run each, in valleys that nothing was tuned on. Beside each whole wait is that of `5ed3264c` on the same day.
+
+| p50 / p90 / p99 / last | `market-day` 14 | 15 | 16 | `real-day` 14 |
+|---|--:|--:|--:|--:|
+| The limit, p50 / p99 | 7 / 11 | 8.5 / 14 | 8 / 13 | 7 / 11 |
+| Whole wait | 42 / 68 / 103 / 4963 | 50 / 88 / 155 / 3387 | 45 / 77 / 112 / 2799 | 48 / 83 / 145 / 7475 |
+| The same before, to p99 | 41 / 74 / 124 | 49 / 94 / 144 | 45 / 85 / 137 | 50 / 93 / 160 |
+| Unsigned | 0 / 0 / 13 / 4858 | 0 / 0 / 16 / 3357 | 0 / 0 / 12 / 2778 | 0 / 0 / 15 / 7386 |
+| Offering | 1 / 8 / 29 / 97 | 1 / 8 / 35 / 111 | 1 / 8 / 30 / 105 | 1 / 9 / 34 / 109 |
+| Gathering | 26 / 44 / 61 / 85 | 31 / 59 / 73 / 240 | 26 / 51 / 76 / 115 | 30 / 56 / 73 / 240 |
+| Way out | 3 / 11 / 29 / 143 | 4 / 15 / 33 / 277 | 5 / 13 / 30 / 68 | 3 / 12 / 24 / 74 |
+| Votes | 2 / 8 / 18 / 114 | 2 / 9 / 19 / 77 | 2 / 7 / 16 / 206 | 3 / 9 / 22 / 372 |
+| Way back | 3 / 9 / 19 / 69 | 4 / 11 / 29 / 62 | 4 / 11 / 21 / 71 | 3 / 12 / 37 / 243 |
+| The slowest 1% whose longest phase is *unsigned* | 44% | 51% | 41% | 46% |
+| The ten busiest relays in steady trade: sending / a text lacks airtime | 0.8% / 93% | not kept | 0.9% / 96% | 0.8% / 92% |
+
+In `real-day` 15 and 16 the p99 went from 1,433 and 341 s to 326 and 235 s.
+
+**What stands in the way.** The median has not moved, and is six times the limit. A batch still costs the relays 2.8 s ([batch-cost.md](batch-cost.md)), and about ten relays round the market can afford each ward
+one every 50 to 75 s ([level-interval.md](level-interval.md)). The tail now has a new head: in nearly half of the slowest payments the longest phase is *unsigned*, most often behind the payer's own earlier payment.
