@@ -152,4 +152,4 @@ over nine tenths of the time, so a shorter interval is paid for by the texts. Of
 In `real-day` 15 and 16 the p99 went from 1,433 and 341 s to 326 and 235 s.
 
 **What stands in the way.** The median has not moved, and is six times the limit. A batch still costs the relays 2.8 s ([batch-cost.md](batch-cost.md)), and about ten relays round the market can afford each ward
-one every 50 to 75 s ([level-interval.md](level-interval.md)). The tail now has a new head: in nearly half of the slowest payments the longest phase is *unsigned*, most often behind the payer's own earlier payment.
+one every 50 to 75 s ([level-interval.md](level-interval.md)). The tail now has a new head: in nearly half of the slowest payments the longest phase is *unsigned*. In valley 15, 36% had waited behind the payer's own earlier payment.
