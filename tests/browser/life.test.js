@@ -41,8 +41,14 @@ test("steward and deputy close a dead member's account, and every book still add
   const [signing, used] = [await scanCode(ada, "Your code", sam), await consent("Ada", "30")];
   await expect(signing.getByText("gives its 30.00 to Farid")).toBeVisible();
   await inspect(signing, "steward-close");
-  await press(signing, "Close the account");
-  await expect(signing.getByText("Closed, with 30.00 to Farid")).toBeVisible();
+  // Six witnesses show the balance, and closing takes the seventh. Until then the page says to try again.
+  const [closed, early] = [signing.getByText("Closed, with 30.00 to Farid"), signing.getByText("yet to agree on the balance")];
+  await expect.poll(async () => {
+    if (await closed.isVisible()) return true;
+    await press(signing, "Close the account");
+    await expect(closed.or(early)).toBeVisible();
+    return closed.isVisible();
+  }).toBe(true);
   await inspect(signing, "steward-closed");
   expect(await close("30", used)).toContain("not leaving");
 
