@@ -1,6 +1,6 @@
 // A page that has missed an answer, or has stood open, goes by what the handset holds now.
 
-import { expect, heading, loseAnswer, press, problem, test } from "./valley.js";
+import { expect, heading, loseAnswer, press, problem, restartWithClockBack, test } from "./valley.js";
 
 test("the same words are a new text once the conversation has shown the try whose answer was lost", async ({ valley }) => {
   const ada = await valley.open("Ada", "chat?name=Bruno");
@@ -120,18 +120,12 @@ test("a search for a sale's number finds the same lines in the till and in its s
 test("a request goes by a cancellation in another folder, and not by a payment from the day before", async ({ valley }) => {
   const inbox = async () => (await valley.api("Ada", "/v1/inbox")).body;
   await valley.api("Ada", "/v1/payments", { id: 1, payee: "Bruno", amount: 100, sale: 40000 });
+  await restartWithClockBack(valley, "Ada", -86_400);
   await valley.cli("Bruno", ["text", "Ada", "Please pay 1.00 (sale 40000)"]);
   await expect.poll(inbox).toHaveLength(1);
   await valley.cli("Ada", ["archive", "Bruno"]);
   const ada = await valley.open("Ada", "chat?name=Bruno&archived=true");
   const log = ada.getByRole("log");
-  await expect(log).toContainText("Please pay");
-  await ada.addInitScript(() => {
-    Response.prototype.json = async function () {
-      return JSON.parse(await this.text(), (key, value) => (key === "keyed_s" ? value - 86_400 : value));
-    };
-  });
-  await ada.reload();
   await expect(log).toContainText("Please pay");
   expect(await log.getByRole("link", { name: "Pay 1.00" }).count()).toBe(1);
   await expect(log).toContainText("before this request came");
