@@ -2,7 +2,7 @@
 
 **The problem.** With no texts at all, batches going out and seals coming back held the relays round the market, and the corridor east of it,
 at their limit. A batch cost 3.5 relay frames out and 6.5 back. [Porters](porters.md) had gained nothing, because their acks and twins ate
-what they saved. The rules that came out are in [docs/echo.md](../docs/echo.md).
+what they saved. The rules that came out are in [docs/mesh.md#a-payments-hop](../docs/mesh.md#a-payments-hop).
 
 Figures are from the `crossing` example: the mesh alone for two hours, a batch of 110 to 173 bytes for each of five wards every 55 s, a seal back,
 a made-up tour, and a market's chatter. *Cost* is relays' airtime for one batch and its seal, with acks and retries and without the tour.

@@ -8,7 +8,7 @@
 Relays passed on any word in a frame that had the network key's seal.
 
 ## Fix
-[Attestation](../../docs/mesh.md#attestation): the word also travels under each two relays' shared key, less often and with a longer life. A relay believes word without that for two hours in a day.
+[Attestation](../../docs/congestion.md#jams): the word also travels under each two relays' shared key, less often and with a longer life. A relay believes word without that for two hours in a day.
 The word itself spreads as before, so a market's timing does not rest on the codes.
 
 Considered, and not built:

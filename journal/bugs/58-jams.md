@@ -10,7 +10,7 @@ while those in the middle of the valley have hours waiting. With 55 mended, paye
 those asked then had been asked before. On the storm's afternoon, a third or more of the certificates that payers sent to payees starved among the payments, and were dropped on the way.
 
 ## Fix
-- [Word of a jam](../../docs/mesh.md#jams) reaches the whole valley. Retries and upkeep wait for it to clear, each for a bounded time.
+- [Word of a jam](../../docs/congestion.md#jams) reaches the whole valley. Retries and upkeep wait for it to clear, each for a bounded time.
 - A relay that is short of airtime sends texts only in full frames.
 - A certificate or a receipt that starves among the payments goes on as a text. A probe that starves is dropped.
 

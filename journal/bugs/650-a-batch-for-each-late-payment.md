@@ -8,7 +8,7 @@ In valley 71, 624 certificates were shown 4,175 times, at about 145 bytes each. 
 A certificate cannot be cut down to one order, and only the payer sent it.
 
 ## Fix
-In a jam the payer only asks for the receipt. The till lets such payments gather, and has the paying ward reissue them as one certificate (`wallet/shortfall.rs`, and [transport.md](../../docs/transport.md#when-the-payer-has-left)). No message is new.
+In a jam the payer only asks for the receipt. The till lets such payments gather, and has the paying ward reissue them as one certificate (`wallet/shortfall.rs`, and [payment.md](../../docs/payment.md#when-the-payer-has-left)). No message is new.
 A certificate of up to four orders is still shown, since that is hardly dearer.
 
 ## Trials

@@ -430,7 +430,7 @@ fn and_though_a_cheat_has_dated_the_batch_after_their_wiping() {
     }
 }
 
-/// The two late voters see a batch that is new, and the five see no first tour. See `docs/safety.md`.
+/// The two late voters see a batch that is new, and the five see no first tour. See `docs/waking.md`.
 #[test]
 #[should_panic(expected = "second certificate")]
 fn and_though_its_first_voter_had_no_date_to_check_that_by() {
