@@ -42,3 +42,22 @@ That left the process over 100 MB, and it seemed that only a disk which is read 
 
 The last step holds hardly fewer bytes. Splitting pages in half had probably left the freed disk as gaps of 1 kB among the machine's small allocations, which nothing larger could use.
 About 20 MB of each figure is the program's own pages. The margin is thin, and a longer history passes 100 MB again.
+
+## Where it ended
+
+    cargo build --release -p harrow && cargo run --release -p harrow --example history -- target/release/harrow
+
+makes a stall with 20,000 takings, 2,000 payments and 120,000 texts, and measures its process. These are the ranges of three runs on a busy AMD EPYC. No pocket board has been measured.
+
+| the handset's processor time | ms |
+|---|--:|
+| The till, a sale, a receipt, or a page of the statement | 18–32 |
+| Opening a sale | 31–38 |
+| The end of a list of texts, or what is new in it | 1–21 |
+| Every taking, text or line of the statement, as the commands print them | 54–148 |
+
+| its highest peak of memory | MB |
+|---|--:|
+| Starting | 80 |
+| Saving a backup of 16 MB | 95 |
+| Adding it | 97 |

@@ -75,3 +75,6 @@ Sending the question round a circuit, as a proposal goes, gained 3% in 64 draws.
 
 Swarm seed 13 then showed a desk that heard its own amendment from a relay, before the votes on it. It followed up only what its votes decided, so it
 asked nobody about that one, and kept a replaced relay's report for the successor. Every amendment is now followed as the handset takes it up.
+
+`python3 tests/outside/sign_up_day.py HARROW` plays a sign-up day on real processes, with seven relays that are ten minutes' walk apart. 300 admissions were in force after 75 minutes,
+and the last newcomer had paid a founder after 87. 300 new limits were in force after 74.

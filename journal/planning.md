@@ -130,3 +130,17 @@ A plan now passes only if that burst meets the same aims, in the largest ward. M
 The model's loads say little of how far trade can grow, so `harrow plan` plays it: once, twice and four times the payments, until they miss the aims. It then plays that load with the relay that the model ranks first.
 Each run stops half an hour after its last payment, since a jammed day would take hours more. A small valley takes seconds, and so is played unasked. The doubled `market-day` alone took 22 minutes
 of a busy core with stand-in signatures, so there it takes `--room`. One run for each load is a rough guide near the knee.
+
+## What added relays gain
+
+These are, by `harrow plan --add-relay` and `harrow sim --stop 39600` on valley 50, payments' waits in seconds until 11:00, which is past the rush. Each is one run with stand-in signatures, of `c07647f4`, or of `39722a5a` for the doubled day. Luck alone can move a p99 twofold.
+
+| relays added to 70 | `real-day-forked`: p50 | p90 | p99 in the rush | `market-day-mouth`: p50 | p90 | p99 in the rush | `market-day-double`: p50 | p90 | p99 in the rush |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0 | 141 | 3,044 | 4,073 | 74 | 151 | 432 | 137 | never | 2,538 |
+| 1 | 114 | 2,157 | 3,632 | 73 | 158 | 625 | | | |
+| 2 | 73 | 166 | 449 | 65 | 123 | 303 | 70 | 550 | 1,347 |
+| 4 | 64 | 126 | 436 | 65 | 127 | 307 | 67 | 410 | 2,061 |
+| 8 | 63 | 135 | 456 | 58 | 101 | 260 | 60 | 446 | 1,218 |
+
+The wards are drawn anew with the added relays, as before a founding. A relay that is added afterwards only forwards.

@@ -52,3 +52,18 @@ The model has a second search, in which the date goes back once and each life ha
 ## A month's balances
 
 A statement's balances could be worked forward from the founding, or back from today. A recovered handset lacks old lines, and a stall archives its takings after 40 days. Forward, every later balance would then be wrong. Backward, only the old ones are, and those are withheld.
+
+## Airtime
+
+No frame or order has a new field. An instalment or a sheet's line is an ordinary payment whose order bears its id, in up to 44 more bits. Statements, reports and the list of dues use no airtime.
+
+These are from one run of `harrow demo --quiet --speed 10`, by its eight relays' `airtime_used_s`. What they send when idle, 0.64 s in five minutes, is taken off.
+
+| | relays' airtime, s | until it is done |
+|---|--:|--:|
+| A payment by hand, with a note | 0.8 | 4 s |
+| An instalment | 0.6 | 6 s |
+| A bill between neighbours | none to see | 2 s |
+| A sheet of 30 lines to six members | 16 | 30 min |
+
+A large valley's paths are longer. At 3 s for a payment from home, the dues of 4,000 members would take about 110 s in each of their night hours, of the 2,520 s that 70 relays have. That is arithmetic, and was not simulated.

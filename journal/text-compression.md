@@ -60,5 +60,18 @@ The trainer was made for 20 MB read once, and we first guessed that a small samp
 | 4, 0.08, 3 | 20.2 | 16.1 | 13.8 | 8.6 |
 | **8, 0.04, 6** | 19.7 | 16.0 | 13.5 | 8.6 |
 
-Those two languages chose the settings, and the other four in [founding.md](../docs/founding.md#another-language) did not. No sample was real chat.
+Those two languages chose the settings, and the other four below did not. No sample was real chat.
 The clues now count characters, where they counted bytes, so that six of them reach back as far in any script. That was not measured by itself. It leaves the built-in model as it was on ASCII: 16.90 bytes.
+
+## Six languages
+
+| mean bytes of 800 lines that the sample lacks | as written | English model | sample of 20 kB | of 200 kB |
+|---|--:|--:|--:|--:|
+| Spanish | 55 | 35 | 19 | 16 |
+| German | 71 | 48 | 25 | 20 |
+| Russian | 109 | 110 | 28 | 21 |
+| Chinese | 129 | 129 | 61 | 54 |
+| Hindi | 87 | 88 | 13 | 8 |
+| Arabic | 59 | 60 | 14 | 9 |
+
+The lines are sayings and verse from Debian's `fortunes` packages. The last two rows are LibreOffice's messages, which repeat themselves more than texts do. English texts take 17 bytes. Learning takes seconds, or a minute for 20 MB.
