@@ -197,7 +197,7 @@ The aim is to stay within a quarter of the plain day, and with stock firmware no
 | `slow`, with 20 ms of turnaround | 58 | 143, 139 | 63–66 | **344, 224, 267** |
 | `stock` | 60–62 | 167, 146 | 65–69 | 234, 421, 237 |
 
-[rehearsals.md](../docs/rehearsals.md#a-thousand-processes) compares 1,000 real processes with the simulator.
+[real-processes.md](real-processes.md#the-market-in-real-time) compares 1,000 real processes with the simulator.
 
 ## Checks
 

@@ -47,5 +47,36 @@ So QEMU proves the firmware on the processor, in the memory, against real relay 
 
 ## A week on a charge
 
-By the estimate in [handset.md](../docs/handset.md#battery), listening and sleep take 9 to 12 of the 10 to 16 mA, and computing and sending take 2%. So no change to the node gains a day.
+By [the estimate below](#the-estimates), listening and sleep take 9 to 12 of the 10 to 16 mA, and computing and sending take 2%. So no change to the node gains a day.
 Stopping the crystal in sleep could save up to 3 mA, and cannot be tried without a board. The parts now have an 18650 cell of 3,500 mAh in place of a flat one of 2,000, which makes the case thicker. That is arithmetic, and no current was measured.
+
+## The estimates
+
+**We have measured no current.** This takes every day to be like [the replayed shopper's](pocket-store.md#memory-flash-and-instructions), with 600 keys pressed and the screen lit for 20 minutes.
+
+| mean mA | low | high | source |
+|---|--:|--:|---|
+| The radio, listening | 5.3 | 5.3 | Waveshare's wiki for this module |
+| The processor, asleep | 3.7 | 6.9 | A Pico 2 at 3.3 V, *dormant* and in *sleep*, from `low_power.h` in Raspberry Pi's SDK. Ours sleeps on the crystal with the PLL off, which should lie between |
+| The screen and the keyboard | 0.7 | 1.1 | A guess of 50 to 80 mA while lit |
+| PSRAM, regulators and lamps | 0.3 | 2.0 | A guess. Remove the boards' lamps |
+| Computing | 0.1 | 0.3 | 22,000 million instructions a day, from those counts, at a guess of 30 to 50 mA |
+| Sending | 0.06 | 0.06 | 117 s a day, at the wiki's 45 mA for 14 dBm |
+| **Together** | **10.2** | **15.7** | |
+| **Days on 3,500 mAh** | **12.2** | **7.9** | That 85% of it comes out is a guess |
+
+For a Linux handset:
+
+Each row says where its figure is from. All is at 5 V.
+
+| | low | high | source |
+|---|---|---|---|
+| The board | 120 mA | 350 mA | Low: measured by CNX Software (9 December 2021), idle, and not as an access point. High: Raspberry Pi's "typical bare-board active current" |
+| The modem, listening | 17 mA | 17 mA | RAK4631 data sheet. The SX1262 alone needs about 5 mA |
+| The modem, sending | 0.03 mA | 0.75 mA | The same sheet's 92 mA at 17 dBm, which is more power than we use. Low: the mean handset's 48 s on the air in 36 hours, measured in the simulated `market-day`. High: the legal 1% |
+| **Together** | **0.7 W** | **1.8 W** | |
+| **On 10,000 mAh** | **45 hours** | **17 hours** | 37 Wh on the label. That 85% of it comes out is a guess |
+
+The Linux board takes nine tenths of the power, and sending takes next to none. An access point cannot doze as a Wi-Fi client
+does, so expect more than the low figure. Harrow itself needs little: a handset's process peaked at 15 MiB on x86-64, and the busiest handset
+computed about 500 pairings in its busiest simulated hour.

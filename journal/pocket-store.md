@@ -52,3 +52,27 @@ On a phone the newcomer scans the steward's welcome. A pocket handset can show a
 | **The steward says the member's number, and the handset asks the relays under it** | Chosen. It needed no new frame: the relays know the key by then, and `Fetcher` already asks for amendments |
 
 The same path serves a recovery on a spare that is older than the account, and a move to a new key. For a move the handset at first asked all along, and by the time that the steward acted its waits had grown: it had heard nothing after an hour. Now it begins when the member says so, and took 79 s.
+
+## Memory, flash and instructions
+
+`scripts/pocket --years` has one of 4,000 members send ten texts a day, receive ten, make three payments and take one, in a valley of seven relays. It then starts the emulated board on that flash, and goes through the longest lists. At `b942a23a`:
+
+| | after a year | when full, on day 653 |
+|---|--:|--:|
+| Saved rows, kB | 891 | 1,572 |
+| Heap at its peak, of 8,389 kB, without the allocator's own | 3,366 | 6,086 |
+| Stack, kB | 85 | 85 |
+| Millions of instructions to start | 1,354 | 1,230 |
+| The same for the slowest key | 31 | 31 |
+| Erasures, shared evenly by 2,816 sectors | 1,623 | 3,413 |
+
+`scripts/pocket --replay` records two handsets in the simulator, plays them again on the emulated board, and fails unless every frame is the same. This is `market-day` in valley 5, with 4,000 members and 70 relays, from midnight until 14:10, at the same commit:
+
+| | a shopper | the busiest stall |
+|---|--:|--:|
+| Payments made and taken | 24 | 1,993 |
+| Frames heard, and sent | 24,390 and 528 | 39,999 and 2,553 |
+| Seconds on the air | 69 | 175 |
+| Millions of instructions | 5,914 | 138,269 |
+| The same in the longest turn | 222 | 159 |
+| Heap at its peak, from an empty disk, kB | 213 | 1,520 |

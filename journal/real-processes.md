@@ -161,7 +161,22 @@ The scenario of the last section, one run each. The machine stopped during all t
 | `--speed 15`, with the market in real time | 65 / 312 s |
 | That, with three relays off for 15 minutes from the peak | 70 / 356 s |
 
-[rehearsals.md](../docs/rehearsals.md#a-thousand-processes) has the two whole runs of `market-hour-warm`. The machine's load was 40 to 85 during the market, and other work took it to 1,100 from just before its close.
+`market-hour-warm` and `market-hour-warm-outage` were played once, side by side, at `419d8034` on 32 busy cores of an AMD EPYC. `harrow sim` played each with three seeds. Waits are in seconds.
+
+| | payments' p50 | p90 | p99 | p99 in the rush | texts' p50 while trading | balances unchecked at the end |
+|---|--:|--:|--:|--:|--:|--:|
+| processes | 60 | 120 | 218 | 282 | 479 | 21 |
+| simulator | 53–55 | 94–98 | 146–176 | 234–322 | 376–453 | 0–1 |
+| processes, three relays killed | 58 | 111 | 185 | 295 | 481 | 18 |
+| simulator, three relays killed | 54–59 | 94–110 | 158–187 | 237–289 | 372–386 | 0 |
+
+All 5,436 affordable payments and 8,000 texts arrived, and no promise was broken. In the real-time stretch 0.0% of steps were late, and outside it 16% of deliveries.
+The nodes used a third of a core together, and each under 25 MiB.
+
+**Neither run of processes had settled** three hours after the close: some of the 1,240 balances were still unchecked, so the command exits with an error.
+The crowd stays in the square until second 16,500, and at speed 15 it sent twice the simulator's frames. `--real-time 10770..16500` would cover that, in two hours. It has not been played.
+
+The machine's load was 40 to 85 during the market, and other work took it to 1,100 from just before its close.
 Frames by relays and by handsets, without the outage:
 
 | half hour | processes | `sim` | added to a turnaround, median |
