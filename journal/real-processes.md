@@ -227,3 +227,8 @@ At `aa61ca83` the simulator plays seed 1 of that cut in 64 / 445 s, and pays eve
 
 Every payment is now made, but **neither ends clean.** All members look at their balances at once when the last payment has ended, which in the whole valley took four hours.
 In the real-time stretch 0.0% of deliveries were late, and outside it 3.3%.
+
+## With the whole crowd in real time
+
+**The question.** Is it the rehearsal's speed that leaves balances unchecked? At speed 15 a crowd sends twice the frames. So play 1,000 processes, with three relays killed, in real time until the square is empty.
+That needs a machine that does nothing else for two hours.
