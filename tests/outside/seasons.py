@@ -444,9 +444,9 @@ def till(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Handset, f
     books_agree(valley, {"sam": -1800, "ann": -1650, "bob": 5250, "cat": -1800, "dan": 0, "eve": 0}, [valley.month(0)])
 
 
-def main() -> None:
-    plays = {it.__name__: it for it in (months, new_key, doubts, closure, borrowing, neighbours, till)}
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def main(usage: str | None, *stories: Callable[..., None]) -> None:
+    plays = {it.__name__: it for it in stories}
+    parser = argparse.ArgumentParser(description=usage, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("harrow", type=lambda path: Path(path).resolve())
     parser.add_argument("play", choices=plays)
     parser.add_argument("folder", type=lambda path: Path(path).resolve())
@@ -469,4 +469,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    main(__doc__, months, new_key, doubts, closure, borrowing, neighbours, till)
