@@ -31,7 +31,7 @@ fn copiers(valley: &Valley) -> impl Iterator<Item = usize> {
 #[test]
 fn the_crowd_makes_the_copies_of_a_batch_in_its_aggregators_place() {
     let valley = &mut market(survey(), &survey());
-    let (mut by_deputies, mut own) = (0, 0);
+    let (mut by_deputies, mut own, mut said_again) = (0, 0, 0);
     for round in 0..ROUNDS {
         valley.frames.clear();
         assert!(submit(valley, round, 15).is_some());
@@ -41,10 +41,12 @@ fn the_crowd_makes_the_copies_of_a_batch_in_its_aggregators_place() {
         };
         let sendings = valley.frames.iter().filter(is_sending).count();
         assert!(deputies.len() <= sendings && sendings <= 2, "one deputy is enough for each");
+        said_again += usize::from(sendings > 1);
         assert!(copiers(valley).all(|node| copiers(valley).filter(|&it| it == node).count() <= 3));
         own += copiers(valley).filter(|&node| node == RELAYS + round).count();
         by_deputies += copiers(valley).filter(|&node| node != RELAYS + round).count();
     }
+    assert!(said_again <= ROUNDS / 8, "as a rule a batch is said once, and so has one deputy");
     assert!(by_deputies + own <= 3 * ROUNDS);
     assert!(by_deputies >= ROUNDS && own <= by_deputies / 8, "{by_deputies} and {own}");
 }

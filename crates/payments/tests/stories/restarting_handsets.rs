@@ -235,7 +235,7 @@ fn and_the_one_that_was_passed_is_paid_once_if_the_disk_had_forgotten_takings() 
 
 #[test]
 fn a_member_with_little_credit_left_is_checked_before_a_large_market_though_the_relays_are_not_idle() {
-    for (spent, wait_s) in [(1, 3600), (LIMIT, 1200)] {
+    let [ample_s, little_s] = [1, LIMIT].map(|spent| {
         let mut exchange = Exchange::with_market(NEIGHBOURS);
         exchange.pay(ANN, BEN, spent);
         exchange.wait_s(300);
@@ -244,9 +244,13 @@ fn a_member_with_little_credit_left_is_checked_before_a_large_market_though_the_
         exchange.switch_on(handset(ANN));
         exchange.wait_s(600);
         exchange.heal();
-        exchange.wait_s(wait_s);
-        assert!(exchange.is_balance_checked(handset(ANN), ANN));
-    }
+        let is_checked = |_: &u64| {
+            exchange.wait_s(20);
+            exchange.is_balance_checked(handset(ANN), ANN)
+        };
+        (20..=3600).step_by(20).find(is_checked).expect("it is checked within the hour")
+    });
+    assert!(little_s <= 1200 && little_s < ample_s, "{little_s} s against {ample_s}");
 }
 
 #[test]
