@@ -299,26 +299,31 @@ def crashes(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Handset
 def two_desks(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset, spare: Handset) -> None:
     """A desk that was given up for lost works on beside its successor, while relays fail."""
     def log(desk: Handset) -> list[Any]:
-        return [[it.get(name) for name in ("number", "member", "limit")] for it in get(desk, "steward")["amendments"]]
+        return [[it.get(name) for name in ("number", "name", "limit")] for it in get(desk, "steward")["amendments"]]
 
     def amend(desk: Handset) -> None:
         for n in range(8):
             status(desk, "steward/limit", {"member": "dan" if desk is sam else "eve", "limit": 6000 + n}), valley.sleep(200)
-            for entry in get(desk, "steward")["amendments"]:
-                if entry["in_force"]:
-                    in_force.add((entry["number"], entry["member"], entry["limit"]))
 
-    in_force: set[tuple[int, str, int]] = set()
+    def works_alone(desk: Handset, other: Handset) -> list[Any]:
+        other.kill()
+        desk.amend("limit", member="dan", limit=7000 + len(log(desk)))
+        valley.comes_to(f"all of {desk.name}'s log is in force", lambda: all(it["in_force"] for it in get(desk, "steward")["amendments"]))
+        last = {name: limit for _, name, limit in log(desk)}
+        post(farm, "directory/refresh")
+        valley.comes_to("the members have its limits", lambda: {it: get(farm, "account", it)["credit_limit"] for it in last}, last, 1)
+        return log(desk)
+
     sam.amend("limit", member="dan", limit=5500)
     spare.recover(sam.save_backup(), members=["sam"])
     spare.amend("limit", member="eve", limit=5500)
     with valley.storm([sam, spare]):
         together(amend, [sam, spare])
-    valley.comes_to("both desks have one log", lambda: log(sam) == log(spare))
-    valley.holds(f"none of {len(in_force)} changes in force is dropped", sorted(in_force - set(map(tuple, log(sam)))), [])
-    for member in "dan", "eve":
-        last = [limit for _, name, limit in log(sam) if name == member][-1]
-        valley.comes_to(f"{member} has the log's limit", lambda: post(farm, "directory/refresh") is None or get(farm, "account", member)["credit_limit"], last)  # noqa: B023
+    first = works_alone(spare, sam)
+    sam.start()
+    valley.holds("the other desk goes on from that log", works_alone(sam, spare)[:len(first)], first)
+    post(sam, "steward/relays")
+    valley.comes_to("every relay holds the same amendments", lambda: get(sam, "steward/readiness")["verdict"], "ready", 1)
 
 
 def month_end(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset, spare: Handset) -> None:
@@ -339,5 +344,21 @@ def month_end(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Hands
         valley.holds("and the next goes on from that", [second["opening"], second["closing"]], [first["closing"], sign * 3701])
 
 
+def late_tills(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset, spare: Handset) -> None:
+    """Three tills are paid for a sale and by name. In the next month each goes back to before that, in a way of its own."""
+    tills = bob, cat, sam
+    sales = [it.sell(450) for it in tills]
+    backup, image = bob.save_backup(), cat.copy_disk()
+    for till, sale in zip(tills, sales):
+        pays(valley, ann, till.name, 450, sale=sale["number"]), pays(valley, ann, till.name, 100)
+    audits(valley)
+    other_backup = sam.save_backup()
+    valley.leap(1, 3)
+    bob.recover(backup), bob.restart(), puts_back(cat, image), sam.recover(), sam.sell(1), sam.add_backup(other_backup)
+    for till in tills:
+        valley.comes_to(f"{till.name} has both again", partial(paid, till, "ann"), [100, 450])
+    books_agree(valley, {"sam": 550, "ann": -1650, "bob": 550, "cat": 550, "dan": 0, "eve": 0}, [valley.month(0), valley.month(1)])
+
+
 if __name__ == "__main__":
-    main(__doc__, restores, rivals, false_dates, two_tenants, crashes, two_desks, month_end)
+    main(__doc__, restores, rivals, false_dates, two_tenants, crashes, two_desks, month_end, late_tills)
