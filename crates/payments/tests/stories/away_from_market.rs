@@ -105,3 +105,31 @@ fn false_receipts_are_not_passed_on() {
         0
     );
 }
+
+/// How many batches carry two payments that come 30 and 45 s after a neighbour's.
+fn batches_for_stragglers(scarcity: f32) -> usize {
+    let mut exchange = hamlet();
+    exchange.scarcity_at_home = scarcity;
+    exchange.wait_s(30);
+    exchange.pay(BEN, VENDOR, 200);
+    exchange.wait_s(15);
+    exchange.pay(CAT, VENDOR, 200);
+    exchange.wait_s(120);
+    assert_eq!(exchange.takings(VENDOR).len(), 2);
+    count(&exchange, |from, _, it| from.handset().is_some() && matches!(it, Message::Departed { .. }))
+}
+
+#[test]
+fn neighbours_gather_for_longer_among_busy_relays() {
+    assert_eq!(batches_for_stragglers(0.0), 2);
+    assert_eq!(batches_for_stragglers(0.6), 1);
+}
+
+#[test]
+fn a_shared_batch_from_home_is_shown_to_its_payee_as_soon_as_it_is_certified() {
+    let mut exchange = hamlet();
+    let _ = NEIGHBOURS.map(|payer| exchange.pay(payer, VENDOR, 200));
+    exchange.wait_until_said(|it| matches!(it, Message::Cry { .. }));
+    exchange.wait_s(1);
+    assert_eq!(exchange.takings(VENDOR).len(), 3);
+}
