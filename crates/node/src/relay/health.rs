@@ -79,8 +79,7 @@ impl Relay {
             (!payers.is_empty()).then_some(Trouble::InDoubt { payers }),
             (self.chassis.atlas.charter().relay(self.id).key != self.key).then_some(Trouble::Replaced),
             waking.clone(),
-            (waking.is_none() && self.witnesses.iter().any(|it| it.core().is_missing_records()))
-                .then_some(Trouble::CatchingUp),
+            (waking.is_none() && self.is_missing_records()).then_some(Trouble::CatchingUp),
             self.battery_percent()
                 .filter(|_| self.battery.is_low)
                 .map(|percent| Trouble::BatteryLow { percent }),

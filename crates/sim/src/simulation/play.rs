@@ -117,7 +117,8 @@ impl<W: Watcher> Simulation<'_, W> {
         }
     }
 
-    /// A ward with three relays awake needs nobody's word. Nor does one with six that run and were never wiped.
+    /// A ward with three relays awake needs nobody's word. Nor does one with six that run, were never wiped, and have not
+    /// found that they were put back.
     fn vouch(&mut self, id: NodeId) {
         let is_awake = |&&seat: &&NodeId| self.relay(seat).is_some_and(|it| it.is_awake());
         let played = &self.scenario.events[..self.events_played];
@@ -127,8 +128,8 @@ impl<W: Watcher> Simulation<'_, W> {
         let pranks = &self.mischief.pranks[..self.pranks_played];
         let was_damaged =
             |seat| pranks.iter().any(|it| matches!(*it, (_, node, Prank::Damage) if node == seat));
-        let is_sound =
-            |&&seat: &&NodeId| self.relay(seat).is_some() && !was_wiped(seat) && !was_damaged(seat);
+        let remembers = |seat| self.relay(seat).is_some_and(|it| it.is_awake() || !it.is_missing_records());
+        let is_sound = |&&seat: &&NodeId| remembers(seat) && !was_wiped(seat) && !was_damaged(seat);
         let mut wards = self.scenario.charter.wards.iter().map(|ward| ward.seats.map(NodeId::from));
         let is_needed = wards.any(|seats| {
             seats.contains(&id)

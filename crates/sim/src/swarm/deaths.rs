@@ -53,6 +53,7 @@ pub fn add(draft: &mut Draft, has_old_copies: bool, dice: &mut Dice) -> usize {
 }
 
 /// A minute after the storm, if two seats have died or lost their disks, keepers stand by to vouch for the others.
+/// A prank can restart a relay later still, which ends their word, so they come again a minute after that.
 pub fn send_keepers(scenario: &Scenario, dead: usize, coin_at: Time, mischief: &mut Mischief) {
     let forgetful = BTreeSet::from_iter(scenario.events.iter().filter_map(|event| match event.action {
         Action::Wipe(node) | Action::Restore(node) if scenario.is_relay(node) => Some(node),
@@ -61,9 +62,14 @@ pub fn send_keepers(scenario: &Scenario, dead: usize, coin_at: Time, mischief: &
     if dead == 0 || dead + forgetful.len() < 2 {
         return;
     }
-    let at = coin_at - Duration::from_secs(CATCH_UP_S as u64 - 60);
-    let relays = scenario.node_ids().filter(|node| scenario.is_relay(*node) && !forgetful.contains(node));
-    mischief.pranks.extend(relays.map(|relay| (at, relay, Prank::Vouch)));
+    let peace = coin_at - Duration::from_secs(CATCH_UP_S as u64);
+    let restarts =
+        mischief.pranks.iter().filter(|&&(_, node, it)| it == Prank::Reboot && scenario.is_relay(node));
+    let last_restart = restarts.map(|&(at, ..)| at).filter(|&at| at > peace).max();
+    let relays = || scenario.node_ids().filter(|node| scenario.is_relay(*node) && !forgetful.contains(node));
+    for at in [peace].into_iter().chain(last_restart) {
+        mischief.pranks.extend(relays().map(|relay| (at + Duration::from_secs(60), relay, Prank::Vouch)));
+    }
     mischief.pranks.sort_by_key(|&(at, ..)| at);
 }
 
