@@ -118,26 +118,22 @@ fn they_hold_too_with_old_copies_and_cheats_beside_dead_witnesses_and_for_a_stew
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
 
-/// One seat is dead. Others restart within minutes, and one of them is put back to a backup. See `docs/known-issues.md`.
+/// One seat is dead. Others restart within minutes, and one of them is put back to a backup.
 #[test]
-#[should_panic(expected = "the ward stays halted")]
 fn a_ward_whose_keepers_vouch_goes_on_though_one_seat_is_dead_and_one_was_put_back() {
     let trial = || Trial::draw_with_deaths_and_rivals(920_954);
     assert_eq!(trial().with_marks().play(()).failures, [""; 0]);
-    let failures = trial().play(()).failures;
-    assert!(!failures.iter().any(|it| it.contains("nothing stays pending")), "the ward stays halted");
+    assert_eq!(trial().play(()).failures, [""; 0]);
 }
 
-/// Two seats are dead, and three others restart. See `docs/known-issues.md`.
+/// Two seats are dead, and three others restart, one of them again after the keepers' first visit.
 #[test]
-#[should_panic(expected = "a payment that five witnesses voted for reaches its payee")]
 fn and_though_two_seats_are_dead() {
     assert_eq!(Trial::draw_with_deaths_and_rivals(920_309).play(()).failures, [""; 0]);
 }
 
-/// One seat is dead, and handsets are lost and restored. See `docs/known-issues.md`.
+/// One seat is dead, and handsets are lost and restored.
 #[test]
-#[should_panic(expected = "an affordable payment is paid")]
 fn an_affordable_payment_is_paid_among_deaths_and_rivals() {
     assert_eq!(Trial::draw_with_deaths_and_rivals(920_990).play(()).failures, [""; 0]);
 }

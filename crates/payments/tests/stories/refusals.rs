@@ -9,6 +9,7 @@ use harrow_payments::wallet::{Obstacle, Outcome, PaidFor, Terms, Waiting};
 
 use crate::closing_the_books::DAY_S;
 use crate::exchange::*;
+use crate::kinds::answers_check;
 use crate::stewards_word::{self, amend, freeze};
 
 /// The payee's handset keeps running, and hears nothing for so long. The payer's has died.
@@ -283,4 +284,23 @@ fn spend_what_a_second_handset_took(mut exchange: Exchange) {
     exchange.wait_s(4 * 3600);
     exchange.answer(handset(VENDOR), &[request], &[]);
     assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+}
+
+/// Both wait for the same check, and the takings cover only one.
+#[test]
+fn a_payment_that_has_let_another_pass_has_its_turn_back_if_the_check_comes_before_that_is_signed() {
+    let mut exchange = Exchange::new();
+    let image = exchange.copy_disk(VENDOR);
+    exchange.pay(ANN, VENDOR, 1000);
+    exchange.settle();
+    exchange.lose(|_, _, it| answers_check(it));
+    exchange.restart_from(handset(VENDOR), image);
+    let requests = [BEN, CAT].map(|payee| {
+        let request = exchange.pay(VENDOR, payee, 1000);
+        exchange.wait_s(180);
+        request
+    });
+    exchange.heal();
+    exchange.settle();
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Outcome::Completed, Outcome::Refused].map(Some));
 }

@@ -1,5 +1,7 @@
 //! When a purse has its next order signed, and what it fetches or proves first.
 
+use alloc::vec::Vec;
+
 use harrow_base::Duration;
 use harrow_ledger::wallet::{Keyed, Verdict};
 
@@ -81,10 +83,13 @@ impl Purse {
 
     /// A payment may need takings that the witnesses can neither prove nor rule out, which can last for
     /// good, or that the relays are too busy to be asked about. Or its refusal may wait for a relay's word on the terms.
-    /// The next request that can be decided goes before it.
+    /// The oldest request that does not wait goes first. That is judged afresh until one is signed, or a later request
+    /// could spend the very takings that an earlier one has waited for.
     pub(super) fn give_way(&mut self, turn: &mut Turn) {
         let may_pass = self.till.spares_check(turn) || self.till.checker.has_dragged();
-        let latest = self.payer.payments().line().last().map(|(_, it)| it.keyed_at);
+        let mut line = Vec::from_iter(self.payer.payments().line().map(|(_, it)| it).enumerate());
+        line.sort_by_key(|(_, it)| it.place);
+        let latest = line.last().map(|(_, it)| it.keyed_at);
         let is_stuck = |keyed: &Keyed| {
             let (payee, amount) = (keyed.purchase.payee, i128::from(keyed.purchase.amount));
             if keyed.wants_release {
@@ -98,16 +103,14 @@ impl Purse {
                 spendable.is_some_and(|spendable| amount > self.credit_left(turn) + spendable)
             }
         };
-        let stuck = self.payer.payments().line().take_while(|(_, keyed)| is_stuck(keyed)).count();
+        let (passed, rest) = line.split_at(line.iter().take_while(|(_, it)| is_stuck(it)).count());
         let is_refused =
             |it: &&Keyed| self.is_surely_refused(turn, it.purchase.payee, it.purchase.amount.into());
-        let passed = self.payer.payments().line().take(stuck).map(|(_, keyed)| keyed);
-        if let Some(place) = passed.filter(is_refused).map(|keyed| keyed.place).max() {
-            self.payer.inquiry.want(place);
+        let refused = passed.iter().map(|&(_, it)| it).filter(is_refused).map(|it| it.place).max();
+        if let Some(&(place @ 1.., _)) = rest.first() {
+            self.payer.let_pass(&mut turn.context(), place);
         }
-        if stuck > 0 {
-            self.payer.let_pass(&mut turn.context(), stuck);
-        }
+        refused.inspect(|&place| self.payer.inquiry.want(place));
     }
 
     /// Chains on the requests that are next in line, as far as it is plain what becomes of them.
