@@ -11,7 +11,7 @@ use harrow_scenario::figures::{RUSH, Waits};
 use harrow_scenario::{Figures, NodeId, Scenario};
 
 use crate::journeys::Journeys;
-use crate::legs::{Group, Legs, PHASES};
+use crate::legs::{Funds, Group, Legs, PHASES};
 use crate::relay_time::RelayTime;
 use crate::{Happening, Run, Watcher};
 
@@ -60,9 +60,10 @@ impl Stopwatch {
 
     pub fn accounts<'a>(&'a self, scenario: &Scenario, run: &Run, figures: &'a Figures) -> Accounts<'a> {
         let (fates, departures) = (Fates::of(scenario, &run.record), departures(scenario));
+        let funds = Funds::of(&fates, &scenario.charter);
         let payments = Vec::from_iter(fates.owed(scenario).into_iter().map(|fate| {
             let departures = departures.get(&fate.node).map_or(&[][..], Vec::as_slice);
-            Legs::of(fate, &self.journeys, departures, run.ended)
+            Legs::of(fate, &self.journeys, &funds, departures, run.ended)
         }));
         let asked = |legs: Option<&Legs>| legs.map_or(Time::ZERO, |legs| legs.asked);
         let trading = asked(payments.first())..asked(payments.last());
@@ -97,6 +98,7 @@ impl Accounts<'_> {
     pub fn line(&self) -> String {
         let spread = |waits: &Waits| [50, 90, 99].map(|it| format!("{:.0}", waits.percentile(it))).join("/");
         let [all, rush, steady] = [self.all(), self.rush(), self.steady()].map(|it| spread(&it.waits()));
+        let funded = spread(&self.all().waits_once_funded());
         let (costs, texts) = (&self.figures.costs, spread(&self.texts_while_trading));
         let [payment_ms, text_ms] = [costs.payments, costs.texts].map(|bill| 1e3 * bill.each_s());
         let busiest = &self.relays[..BUSIEST.min(self.relays.len())];
@@ -104,7 +106,7 @@ impl Accounts<'_> {
         let batch = costs.payments.count as f64 / self.stopwatch.journeys.certificates.max(1) as f64;
         let means = self.mean_phases().map(|(name, seconds)| format!("{name} {seconds:.1}")).join(", ");
         format!(
-            "COUNTS paid {all} s, rush {rush}, steady {steady}, texts {texts} | relay ms a payment {payment_ms:.0}, \
+            "COUNTS paid {all} s, once funded {funded}, rush {rush}, steady {steady}, texts {texts} | relay ms a payment {payment_ms:.0}, \
              a text {text_ms:.0}, busiest ten {busiest_s:.0} s, {batch:.1} a certificate, {} unpaid | means: {means}",
             self.figures.payments.never()
         )

@@ -1,18 +1,31 @@
 //! Each payment's wait, cut into the phases of its journey, and why the slowest were last.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use harrow_base::{Duration, Time};
+use harrow_charter::{Charter, MemberId};
+use harrow_ledger::rules::Seq;
 use harrow_node::{Purchase, Waiting};
-use harrow_scenario::fates::Fate;
+use harrow_scenario::fates::{Certified, Fate, Fates};
 use harrow_scenario::figures::Waits;
 
 use crate::journeys::{Journeys, Signing};
 
-pub const PHASES: [&str; 9] =
-    ["unsigned", "offering", "gathering", "queueing", "way out", "votes", "way back", "broadcast", "missed"];
+pub const PHASES: [&str; 10] = [
+    "unfunded",
+    "unsigned",
+    "offering",
+    "gathering",
+    "queueing",
+    "way out",
+    "votes",
+    "way back",
+    "broadcast",
+    "missed",
+];
 const CAUSES: [&str; 7] = [
-    "waited for takings",
+    "waited for proof of takings",
     "behind the payer's own",
     "unsigned, awaiting witnesses",
     "held back for the market's queue",
@@ -22,6 +35,35 @@ const CAUSES: [&str; 7] = [
 ];
 /// A payee who lacks a certificate so long after a handset first passed it on has missed the broadcast.
 const BROADCAST: Duration = Duration::from_secs(15);
+
+/// What each member could spend, and from when.
+pub struct Funds<'a> {
+    fates: &'a Fates<'a>,
+    /// For each member, the limit and then each taking as it came, added up.
+    sums: BTreeMap<MemberId, Vec<(Time, i128)>>,
+}
+
+impl<'a> Funds<'a> {
+    pub fn of(fates: &'a Fates<'a>, charter: &Charter) -> Self {
+        let (mut takings, mut sums) = (Vec::from_iter(fates.certified.values()), BTreeMap::new());
+        takings.sort_by_key(|it| it.received);
+        for &Certified { taking, received, .. } in takings {
+            let limit = || vec![(Time::ZERO, charter.member(taking.payee).credit_limit.into())];
+            let sums: &mut Vec<_> = sums.entry(taking.payee).or_insert_with(limit);
+            sums.push((received, sums[sums.len() - 1].1 + i128::from(taking.amount)));
+        }
+        Self { fates, sums }
+    }
+
+    /// When takings came to cover a payment at this number, or after all the payer's others.
+    fn covered_at(&self, purchase: &Purchase, seq: Option<Seq>) -> Option<Time> {
+        let earlier =
+            self.fates.certified.range((purchase.payer, 0)..(purchase.payer, seq.unwrap_or(Seq::MAX)));
+        let needed: i128 =
+            earlier.map(|(_, it)| it.taking.amount).chain([purchase.amount]).map(i128::from).sum();
+        self.sums.get(&purchase.payer)?.iter().find(|(_, sum)| *sum >= needed).map(|&(at, _)| at)
+    }
+}
 
 pub struct Legs {
     pub asked: Time,
@@ -33,14 +75,31 @@ pub struct Legs {
 
 impl Legs {
     /// `departures` are the times at which its handset left a place.
-    pub fn of(fate: &Fate<Purchase>, journeys: &Journeys, departures: &[Time], ended: Time) -> Self {
+    pub fn of(
+        fate: &Fate<Purchase>,
+        journeys: &Journeys,
+        funds: &Funds,
+        departures: &[Time],
+        ended: Time,
+    ) -> Self {
         let (end, unseen) = (fate.arrived.unwrap_or(ended), Signing::default());
         let Signing { signed, waits } = journeys.signings.get(&fate.request).unwrap_or(&unseen);
         let order = signed.and_then(|(_, seq)| journeys.orders.get(&(fate.what.payer, seq)));
         let it = order.copied().unwrap_or_default();
+        let funded = funds.covered_at(fate.what, signed.map(|(_, seq)| seq)).or(Some(fate.asked));
         let (signed, missed) = (signed.map(|(at, _)| at), it.returned.map(|at| at + BROADCAST));
-        let ends =
-            [signed, it.taken, it.closed, it.submitted, it.voted, it.certified, it.returned, missed, None];
+        let ends = [
+            funded,
+            signed,
+            it.taken,
+            it.closed,
+            it.submitted,
+            it.voted,
+            it.certified,
+            it.returned,
+            missed,
+            None,
+        ];
         let waited_for = |waiting| waits.iter().any(|&(_, it)| it == waiting);
         Self {
             asked: fate.asked,
@@ -59,6 +118,11 @@ impl Legs {
 
     pub fn total(&self) -> f64 {
         self.seconds.iter().sum()
+    }
+
+    /// The wait from when its payer could afford it.
+    pub fn once_funded(&self) -> f64 {
+        self.seconds[1..].iter().sum()
     }
 
     fn longest_phase(&self) -> usize {
@@ -94,6 +158,10 @@ impl<'a> FromIterator<&'a Legs> for Group<'a> {
 impl Group<'_> {
     pub fn waits(&self) -> Waits {
         self.0.iter().map(|legs| legs.total()).collect()
+    }
+
+    pub fn waits_once_funded(&self) -> Waits {
+        self.0.iter().map(|legs| legs.once_funded()).collect()
     }
 
     pub fn mean(&self, seconds: impl Fn(&Legs) -> f64) -> f64 {
