@@ -276,15 +276,15 @@ impl Evidence {
         }
     }
 
-    /// The witnesses have not seen the money. First the last showing is taken back, and in the end all of them.
+    /// The witnesses have not seen the money. First the last showing is taken back, and then all of them: an earlier one may
+    /// have been lost, and not missed until now.
     pub fn doubt(&mut self, turn: &mut Turn, till: &Till, home: WardId, doubter: RelayId) {
         self.doubter = Some(doubter);
         if !self.has_more
             && turn.now.since(self.shown_at) >= turn.allow_for_queues(IN_TRANSIT.after(self.doubts))
         {
             let before = core::mem::take(&mut self.before);
-            self.shown =
-                if self.doubts % DOUBTS_OF_ALL == DOUBTS_OF_ALL - 1 { BTreeMap::new() } else { before };
+            self.shown = if self.doubts == 0 { before } else { BTreeMap::new() };
             // The first time, the witnesses will have asked each other.
             if let Some(place) = self.doubts.checked_sub(1) {
                 self.show_own_wards(turn, &till.drawers[home.index()], home, place as usize);
