@@ -6,19 +6,23 @@
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use harrow_base::Time;
 use harrow_charter::{Address, MemberId, Urgency};
 
 use super::receipts::time_to_earn;
 use crate::message::Message;
-use crate::parameters::receipts::{AMPLE_RESERVE, BULLETIN_LIFE, LISTED_MAX, PER_FRAME};
+use crate::parameters::receipts::{
+    AMPLE_RESERVE, BULLETIN_LIFE, BULLETINS, LISTED_MAX, PER_FRAME, REPEAT_GAP,
+};
 use crate::rules::Seq;
 use crate::turn::Turn;
 
 struct Asked {
     at: Time,
-    is_said: bool,
+    /// In how many more lists it is named, unless it comes.
+    lists: u8,
 }
 
 #[derive(Default)]
@@ -37,7 +41,7 @@ impl Unseen {
         {
             self.payments.remove(&oldest);
         }
-        self.payments.insert(payment, Asked { at: now, is_said: false });
+        self.payments.insert(payment, Asked { at: now, lists: BULLETINS });
     }
 
     /// The till has stored this payment. Says whether its payer had asked after it, and so is at no reading.
@@ -46,19 +50,19 @@ impl Unseen {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.payments.values().any(|it| !it.is_said).then_some(self.next_at)
+        self.payments.values().any(|it| it.lists > 0).then_some(self.next_at)
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         if self.due().is_none_or(|due| turn.now < due) {
             return;
         }
-        let mut unsaid = Vec::from_iter(self.payments.iter_mut().filter(|(_, it)| !it.is_said));
-        unsaid.sort_by_key(|(_, it)| it.at);
+        let mut unsaid = Vec::from_iter(self.payments.iter_mut().filter(|(_, it)| it.lists > 0));
+        unsaid.sort_by_key(|(_, it)| (Reverse(it.lists), it.at));
         unsaid.truncate(PER_FRAME);
-        let gap = AMPLE_RESERVE.saturating_sub(turn.carrier.reserve());
+        let gap = AMPLE_RESERVE.saturating_sub(turn.carrier.reserve()).max(REPEAT_GAP);
         self.next_at = turn.after_about(gap + time_to_earn(turn, unsaid.len()));
-        unsaid.iter_mut().for_each(|(_, it)| it.is_said = true);
+        unsaid.iter_mut().for_each(|(_, it)| it.lists -= 1);
         let payments = unsaid.into_iter().map(|(&payment, _)| payment).collect();
         turn.send(Address::Nearby, Urgency::Payment, &Message::Unseen { payments });
     }
