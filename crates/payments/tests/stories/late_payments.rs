@@ -158,6 +158,33 @@ fn an_aggregator_who_finds_that_it_has_left_sends_the_batch_at_once() {
     assert_eq!(exchange.balance(VENDOR), 200);
 }
 
+/// Such relays hold back a payment that its payer takes home.
+#[test]
+fn an_aggregator_who_goes_home_to_strained_relays_keeps_its_own_order_in_the_batch() {
+    let mut exchange = large_market();
+    exchange.strain_at_home = 3.0;
+    let mut requests = pay_in_turn(&mut exchange, &[ANN], 5);
+    requests.push(exchange.pay(BEN, CAT, 100));
+    exchange.wait_s(3);
+    be_at_home(&mut exchange, &[ANN]);
+    exchange.with_wallet(ANN, |wallet, turn| wallet.handle_departure(turn));
+    trade_for(&mut exchange, 40);
+    assert_eq!((exchange.balance(VENDOR), exchange.outcome(requests[1])), (100, Some(Completed)));
+}
+
+#[test]
+fn a_stall_that_has_missed_a_certificate_says_so_again_without_being_asked_again() {
+    let mut exchange = large_market();
+    exchange.lose(|_, to, it| to == handset(VENDOR) && matches!(it, Message::Cry { .. }));
+    exchange.pay(ANN, VENDOR, 100);
+    exchange.wait_until_said(|it| matches!(it, Message::Unseen { .. }));
+    exchange.wait_s(3);
+    assert_eq!(exchange.balance(VENDOR), 0);
+    exchange.lose(|_, _, it| matches!(it, Message::WantReceipt { .. } | Message::Link { .. }));
+    trade_for(&mut exchange, 20);
+    assert_eq!(exchange.balance(VENDOR), 100);
+}
+
 /// Nobody takes their orders. They go home, where the ward is out of reach until the payments are late.
 fn left_over(payers: &[MemberId], strain: f32, is_jammed: bool) -> (Exchange, Vec<RequestId>) {
     left_over_from(large_market(), payers, strain, is_jammed)
