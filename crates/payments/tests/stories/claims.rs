@@ -237,9 +237,11 @@ fn the_ward_comes_to_rest_though_a_guest_claims_over_the_members_own_claim_and_g
         from == GUEST && matches!(it, Message::Submit { .. } | Message::Offer { .. }) && !is_claim(it)
     });
     exchange.restart_from(GUEST, Default::default());
-    exchange.pay_from(GUEST, ANN, BEN, 6);
+    // Another payment to Ben would be held as a possible repeat, and so make no claim.
+    exchange.pay_from(GUEST, ANN, CAT, 6);
     exchange.wait_s(30);
+    assert_eq!(exchange.said.iter().filter(|(from, _, it)| *from == GUEST && is_claim(it)).count(), 2);
     exchange.switch_off(GUEST);
     exchange.settle();
-    assert_eq!(exchange.balance(BEN), 5);
+    assert_eq!([BEN, CAT].map(|it| exchange.balance(it)), [5, 0]);
 }
