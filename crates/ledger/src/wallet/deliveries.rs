@@ -67,7 +67,7 @@ impl Deliveries {
     ) -> Result<Self, Damaged> {
         let mut deliveries = Self::default();
         for (_, row) in DELIVERIES.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == payer) {
-            if !row.1.batch.orders.iter().all(|order| order.is_listed(charter)) {
+            if !row.1.batch.orders.iter().chain([&row.0]).all(|order| order.is_listed(charter)) {
                 return Err(DELIVERIES.damaged());
             }
             deliveries.open(row, key, charter);
