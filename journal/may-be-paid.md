@@ -30,6 +30,10 @@ With marks, which is the default, even the stricter rule made no sale draw.
 **What is left.** Such a till still cannot tell if its payer's date is over an hour behind and before its start. Nor can it for a request by radio, however small the lag: that number comes from the request, so that a repeat has it, and so cannot be drawn.
 To mix the handset's `start` into it was rejected, since a repeat may come without one, and would then be called unpaid.
 
+**Those two are limits.** `an_unchecked_till_cannot_tell_a_late_date_from_a_forgotten_payment` plays two histories for each. In one Ann pays the sale by a date that is behind.
+In the other she paid that number before the till was put back, and its lost life may have given goods for it. The till's image, the sale, the certificate and the records of all seven witnesses are equal in both, so no later question parts them.
+*Paid* would be wrong in the second and *unpaid* in the first. The money is in the balance either way. Only a number that cannot be foreseen would help, and its price is in the table.
+
 ## The till was put back by a week
 
 The witnesses had closed their books, so the payment came back in a sum, which names no sale. But their history still had the order, and they could already reissue from it. They only did not know which to name.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use harrow_base::disk::{Disk, Writes};
 use harrow_base::{Duration, RequestId};
 use harrow_charter::Address;
+use harrow_ledger::audit::certificates;
 use harrow_ledger::papers::{Certificate, Leased, Order, SaleNumber, Stamp};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::pairing::{SALES, Sale, Till};
@@ -269,27 +270,53 @@ fn a_sale_is_paid_though_its_payers_date_is_behind_and_the_till_is_unchecked() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the till cannot tell")]
-fn and_so_is_a_request_by_radio() {
+/// An unchecked till starts from an image, opens a sale, and is shown a payment of it that is stamped before that start.
+/// Either Ann `paid_ahead` for that number, and the lost life was shown it and may have given goods for it, or she has paid
+/// only now, by a date that is behind. Returns the sale, and all that the till and her witnesses then have to go by.
+fn stamped_before_the_start(
+    open: fn(&mut Exchange) -> Sale,
+    paid_ahead: Option<SaleNumber>,
+) -> (Sale, impl PartialEq) {
     let mut exchange = Exchange::new();
     exchange.wait_s(86_400);
-    exchange.lose(|_, _, it| answers_check(it));
-    exchange.switch_on(handset(VENDOR));
-    let terms = SaleTerms::new(RequestId(1), VENDOR, amount(450));
-    let sale = exchange.ring_up(SaleTerms { customer: Some((ANN, Novelty::New)), ..terms });
-    pay_by_a_date_that_is_behind(&mut exchange, &sale, 900);
+    exchange.switch_off(handset(ANN));
+    exchange.lose(|_, _, it| answers_check(it) || matches!(it, Message::Listed { .. }));
+    let (image, stamp) = (exchange.copy_disk(VENDOR), Stamp::at(exchange.now));
+    let pay = |exchange: &mut Exchange, number| {
+        exchange.certify_as_ann(Order { paid_for: PaidFor::Sale(number), ..anns_order(0) }, stamp)
+    };
+    let early = paid_ahead.map(|number| pay(&mut exchange, number));
+    early.iter().for_each(|certificate| show(&mut exchange, certificate));
+    exchange.wait_s((stamp.time() + Duration::from_secs(900)).since(exchange.now).as_secs());
+
+    exchange.restart_from(handset(VENDOR), image.clone());
+    let sale = open(&mut exchange);
+    let certificate = early.unwrap_or_else(|| pay(&mut exchange, sale.number));
+    show(&mut exchange, &certificate);
+    exchange.heal();
+    exchange.wait_s(6 * 3600);
+    assert!(exchange.is_balance_checked(handset(VENDOR), VENDOR));
+    assert_eq!((exchange.balance(VENDOR), verdicts(&mut exchange, [&sale])), (450, [None]));
+    let records = exchange.witnesses(ANN).map(|it| certificates(&exchange.disks[&it]).unwrap());
+    (sale.clone(), (image, sale.number, sale.opening.origin, certificate, records))
 }
 
+/// To say *paid* would be wrong in one history, and *unpaid* in the other.
 #[test]
-#[should_panic(expected = "the till cannot tell")]
-fn and_a_sale_whose_payer_is_hours_behind() {
-    let mut exchange = Exchange::new();
-    exchange.wait_s(86_400);
-    exchange.lose(|_, _, it| answers_check(it));
-    exchange.switch_on(handset(VENDOR));
-    let sale = sell_under_lease(&mut exchange);
-    pay_by_a_date_that_is_behind(&mut exchange, &sale, 2 * 3600);
+fn an_unchecked_till_cannot_tell_a_late_date_from_a_forgotten_payment() {
+    let by_radio = |exchange: &mut Exchange| {
+        let terms = SaleTerms::new(RequestId(1), VENDOR, amount(450));
+        exchange.ring_up(SaleTerms { customer: Some((ANN, Novelty::New)), ..terms })
+    };
+    let by_code = |exchange: &mut Exchange| {
+        (0..3).for_each(|_| _ = sell(exchange));
+        exchange.wait_s(3600);
+        sell(exchange)
+    };
+    for open in [by_radio, by_code] {
+        let (sale, honest) = stamped_before_the_start(open, None);
+        assert!(honest == stamped_before_the_start(open, Some(sale.number)).1);
+    }
 }
 
 #[test]
