@@ -43,6 +43,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [marks.md](marks.md) | A mark outside the card lets a node resume | Yes |
 | [may-be-paid.md](may-be-paid.md) | A till needs a stamp only while it is unchecked, and fetches the payments of an old disk's open sales | Yes |
 | [last-wrong-answers.md](last-wrong-answers.md) | A payment that has let another pass has its turn back until that is signed. The storms' keepers come when the manual says | Yes |
+| [standing-questions.md](standing-questions.md) | A second query for the history stands, and later requests are traced | Yes |
 | [standing-orders.md](standing-orders.md) | A standing order pays a month once, and adds nothing to an order | Yes |
 | [neighbours.md](neighbours.md) | Offers, groups and urgent calls, and what they cost a market |
 | [closures.md](closures.md) | Closing a dead member's account, moving house, and borrowing a handset |

@@ -49,19 +49,32 @@ pub struct HistoryReader {
     gap: Gap,
     answers: BTreeMap<Seat, HistoryAnswer>,
     has_changed: bool,
+    /// How many requests had been keyed in when it was begun.
+    pub(super) requests: usize,
+    /// It has taken the place of a question that was on its way. It stands, or steady keying would void every answer.
+    is_second: bool,
 }
 
 impl HistoryReader {
     /// The reader in this slot, which is begun afresh unless it is for that query.
-    pub(super) fn of(slot: &mut Option<Self>, wanted: HistoryQuery) -> &mut Self {
-        slot.take_if(|it| it.wanted != wanted);
+    pub(super) fn of(slot: &mut Option<Self>, wanted: HistoryQuery, requests: usize) -> &mut Self {
+        let is_second =
+            slot.take_if(|it| it.wanted != wanted).is_some_and(|it| it.is_second || !it.has_changed);
         slot.get_or_insert_with(|| Self {
             query: wanted.clone(),
             wanted,
             gap: Gap::None,
             answers: BTreeMap::new(),
             has_changed: true,
+            requests,
+            is_second,
         })
+    }
+
+    /// How many requests its query is for, if that stands. `query_for` makes the one that is now wanted for so many.
+    pub(super) fn standing(&self, query_for: impl Fn(usize) -> Option<HistoryQuery>) -> Option<usize> {
+        let is_asked = self.is_second && !self.has_changed;
+        (is_asked && query_for(self.requests).as_ref() == Some(&self.wanted)).then_some(self.requests)
     }
 
     pub fn query(&self) -> &HistoryQuery {

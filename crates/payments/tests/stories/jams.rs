@@ -3,7 +3,7 @@
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
 use harrow_payments::message::{Message, Request};
-use harrow_payments::wallet::Outcome;
+use harrow_payments::wallet::{Outcome, PaidFor};
 
 use crate::closing_the_books::trade;
 use crate::exchange::*;
@@ -475,9 +475,8 @@ fn in_a_jam_a_ward_whose_checkpoints_fail_tries_about_once_an_hour_and_at_once_a
     assert!(tries_in(&mut exchange, 600) > 0);
 }
 
-/// Each new request changes the query, and an answer counts only for the query that it was given to.
+/// An answer counts only for the query that it was given to, so not every new request may change that.
 #[test]
-#[should_panic(expected = "it has yet to read its history")]
 fn a_recovered_handset_catches_up_though_payments_are_keyed_in_faster_than_its_ward_answers() {
     let is_answer = |it: &Message| matches!(it, Message::History { .. });
     let mut exchange = Exchange::new();
@@ -496,4 +495,71 @@ fn a_recovered_handset_catches_up_though_payments_are_keyed_in_faster_than_its_w
         exchange.said.clear();
     }
     assert_eq!(exchange.outcome(first), Some(Outcome::Completed), "it has yet to read its history");
+}
+
+/// Ann's recovered handset has asked for its history twice, with no answer, and will skip a payment to Cat.
+fn with_a_standing_question() -> Exchange {
+    let mut exchange = Exchange::new();
+    for payee in [DAN, CAT, DAN, DAN, DAN] {
+        exchange.pay(ANN, payee, 7);
+        exchange.wait_s(120);
+    }
+    exchange.lose(|_, _, it| matches!(it, Message::History { .. }));
+    exchange.restart_from(handset(ANN), Disk::new());
+    for sum in [1, 2] {
+        exchange.pay(ANN, BEN, sum);
+        exchange.wait_s(60);
+    }
+    exchange
+}
+
+#[test]
+fn a_request_that_came_too_late_for_the_question_is_still_held_for_a_skipped_payment_to_its_payee() {
+    let mut exchange = with_a_standing_question();
+    let [to_cat, to_vendor] = [CAT, VENDOR].map(|payee| exchange.pay(ANN, payee, 3));
+    exchange.heal();
+    exchange.wait_s(HOUR);
+    assert_eq!(exchange.held_on(handset(ANN)), [to_cat]);
+    assert_eq!(exchange.outcome(to_vendor), Some(Outcome::Completed));
+}
+
+#[test]
+fn and_is_not_paid_again_if_a_copy_of_the_disk_has_paid_it() {
+    let mut exchange = with_a_standing_question();
+    let request = exchange.pay(ANN, VENDOR, 3);
+    let original = exchange.set_aside(ANN);
+    exchange.heal();
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(HOUR);
+    trade(&mut exchange, ANN, DAN);
+    exchange.bring_back(original);
+    exchange.wait_s(HOUR);
+    let listed = exchange.payments(ANN).into_iter().find(|it| it.request == request).unwrap();
+    assert_eq!((listed.outcome, exchange.takings(VENDOR).len()), (Some(Outcome::Completed), 1));
+}
+
+/// Each payment for a sale is first sought among the numbers that were skipped.
+#[test]
+fn steady_keying_does_not_void_the_answers_to_that_search_either() {
+    let mut exchange = with_a_standing_question();
+    exchange.heal();
+    exchange.wait_s(240);
+    let is_answer = |it: &Message| matches!(it, Message::History { .. });
+    let buy = |exchange: &mut Exchange| {
+        let sale = PaidFor::Sale(exchange.open_sale(VENDOR).1);
+        exchange.key_in(handset(ANN), purchase(ANN, VENDOR, 450, sale)).unwrap()
+    };
+    exchange.lose(move |_, _, it| is_answer(it));
+    let first = buy(&mut exchange);
+    for _ in 0..6 {
+        exchange.said.clear();
+        exchange.wait_s(60);
+        let late = Vec::from_iter(exchange.said.drain(..).filter(|(.., it)| is_answer(it)));
+        buy(&mut exchange);
+        exchange.heal();
+        late.into_iter().for_each(|(from, to, answer)| exchange.say(from, to, answer));
+        exchange.wait_s(0);
+        exchange.lose(move |_, _, it| is_answer(it));
+    }
+    assert_eq!(exchange.outcome(first), Some(Outcome::Completed));
 }

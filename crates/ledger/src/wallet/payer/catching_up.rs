@@ -1,7 +1,8 @@
 //! Passing many numbers at once, by the ward's history, as a device does that is blank or far behind.
 //!
-//! A forgotten life, or another copy of the disk, may have ended a pending request at any of them. So the query always names
-//! every request that is pending, and an answer counts only if it is tagged for that very query.
+//! A forgotten life, or another copy of the disk, may have ended a pending request at any of them. So the query names every
+//! request that is pending, and an answer counts only if it is tagged for that very query. One that is keyed in too late
+//! for it is [traced](super::tracing) among the numbers that the answer skips.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -38,25 +39,35 @@ pub struct CaughtUp {
 impl Payer {
     /// The query that would take the device to the head of the account.
     pub fn catch_up(&mut self) -> &mut HistoryReader {
-        let sought = self.payments.unended().map(|(_, it)| it.mark);
+        let may_be_traced = |&named: &usize| {
+            let mut late = self.payments.unended().filter(|(_, it)| it.place >= named);
+            self.chain().next().is_none() && late.all(|(_, it)| it.stage == Stage::InLine)
+        };
+        let standing = self.reader.as_ref().and_then(|it| it.standing(|named| Some(self.query_for(named))));
+        let named = standing.filter(may_be_traced).unwrap_or(self.payments.count());
+        let query = self.query_for(named);
+        HistoryReader::of(&mut self.reader, query, named)
+    }
+
+    /// For the pending requests among the first so many.
+    fn query_for(&self, named: usize) -> HistoryQuery {
+        let sought = || self.payments.unended().filter(|(_, it)| it.place < named);
         let mut query = HistoryQuery::new(self.member, self.account.next);
-        match Vec::from_iter(sought.map(Nonce)) {
-            ids if ids.len() > IDS_MAX => query.all_until = Seq::MAX,
-            ids => {
-                query.ids = ids;
-                query.all_until = self.payments.unended().map(|(_, it)| it.bound_until()).max().unwrap_or(0);
-                // What would hold a request must not be skipped.
-                let unheld = || self.payments.open().filter(|(_, it)| it.stage != Stage::Held);
-                query.payees = Vec::from_iter(BTreeSet::from_iter(unheld().map(|(_, it)| it.purchase.payee)));
-                unheld().for_each(|(request, it)| self.seek_duplicates(request, it, &mut query));
-            }
+        if sought().count() > IDS_MAX {
+            return HistoryQuery { all_until: Seq::MAX, ..query };
         }
-        HistoryReader::of(&mut self.reader, query)
+        query.ids = sought().map(|(_, it)| Nonce(it.mark)).collect();
+        query.all_until = sought().map(|(_, it)| it.bound_until()).max().unwrap_or(0);
+        // What would hold a request must not be skipped.
+        let unheld = || sought().filter(|(_, it)| it.is_open() && it.stage != Stage::Held);
+        query.payees = Vec::from_iter(BTreeSet::from_iter(unheld().map(|(_, it)| it.purchase.payee)));
+        unheld().for_each(|(request, it)| self.seek_duplicates(request, it, &mut query));
+        query
     }
 
     /// Moves on to the end of the page, once three witnesses agree on it.
     pub fn hear_history(&mut self, cx: &mut Context, answer: &HistoryAnswer, tag: Nonce) -> Option<CaughtUp> {
-        self.catch_up();
+        let named = self.catch_up().requests;
         let Agreed { gap, first, page, has_more, claimed, dates } =
             self.reader.as_mut()?.hear(answer, tag, &self.secret, cx.charter)?;
         let mut news = CaughtUp {
@@ -71,6 +82,15 @@ impl Payer {
             self.leases.note_unseen(cx.writes);
             self.hold_doubtful(cx, Elsewhere::Unknown);
             self.note_passed(cx, Passed::Takeover);
+        }
+        if page.until.saturating_sub(first) as usize > page.orders.len() {
+            let late = self.payments.open().filter(|(_, it)| it.place >= named);
+            let traced = |(request, it): (_, &Keyed)| {
+                (request, self.traced_until(it, page.until, it.stage != Stage::InLine))
+            };
+            for (request, stage) in Vec::from_iter(late.map(traced)) {
+                self.payments.move_to(cx, request, stage);
+            }
         }
         for (&order, date) in page.orders.iter().zip(dates) {
             self.skip_to(cx, order.seq, &mut news);
@@ -98,8 +118,11 @@ impl Payer {
         let open = Vec::from_iter(self.payments.open().map(|(request, keyed)| (request, keyed.clone())));
         for (place, (request, keyed)) in open.into_iter().enumerate() {
             if self.may_have_ended_in(gap, place, &keyed, cx) {
-                let stage =
-                    if gap == Gap::OutOfReach { self.traced_until(&keyed, until) } else { Stage::Lapsing };
+                let stage = if gap == Gap::OutOfReach {
+                    self.traced_until(&keyed, until, true)
+                } else {
+                    Stage::Lapsing
+                };
                 self.payments.move_to(cx, request, stage);
             }
         }

@@ -139,7 +139,7 @@ impl Payer {
         let (&until, &from) = self.past.unlisted.last_key_value()?;
         let query =
             HistoryQuery { until: Some(until), all_until: until, ..HistoryQuery::new(self.member, from) };
-        Some(HistoryReader::of(&mut self.past.reader, query))
+        Some(HistoryReader::of(&mut self.past.reader, query, 0))
     }
 
     /// Says whether three witnesses have now agreed on a page of them.

@@ -44,6 +44,11 @@ impl Trace {
         Self { was_pending: false, from, until, epoch: Epoch::Unknown, is_doubtful }
     }
 
+    /// Whether the request is most likely new, and is to be paid.
+    fn is_urgent(self) -> bool {
+        !self.was_pending || !self.is_doubtful
+    }
+
     /// The first number that is left to read, and the epoch before it.
     pub(super) fn start(self) -> (Seq, Epoch) {
         (self.from, self.epoch)
@@ -133,13 +138,13 @@ impl Payer {
     }
 
     /// The stage of a request that may have ended between the open number and this one, which the device is about to skip.
-    pub(super) fn traced_until(&self, keyed: &Keyed, until: Seq) -> Stage {
+    pub(super) fn traced_until(&self, keyed: &Keyed, until: Seq, is_doubtful: bool) -> Stage {
         let (from, epoch) = match keyed.stage {
             Stage::Tracing(trace) => (trace.from, trace.epoch),
             _ => (self.account.next, self.account.epoch),
         };
         let until = until.max(keyed.bound_until());
-        Stage::Tracing(Trace { was_pending: true, from, until, epoch, is_doubtful: true })
+        Stage::Tracing(Trace::of_pending(from..until, epoch, is_doubtful))
     }
 
     fn traces(&self) -> impl Iterator<Item = (RequestId, &Keyed, Trace)> {
@@ -149,11 +154,12 @@ impl Payer {
         })
     }
 
-    /// Those that share the next query. Any that wait for absent witnesses come last.
-    fn next_traced(&self) -> impl Iterator<Item = (RequestId, &Keyed, Trace)> {
-        let rank = |(.., trace): &(_, _, Trace)| (trace.was_pending, trace.from);
-        let first = self.traces().map(|it| rank(&it)).min();
-        self.traces().filter(move |it| Some(rank(it)) == first).take(IDS_MAX)
+    /// Those of the first so many requests that share the next query. Any that wait for absent witnesses come last.
+    fn next_traced(&self, named: usize) -> impl Iterator<Item = (RequestId, &Keyed, Trace)> {
+        let traces = move || self.traces().filter(move |(_, keyed, _)| keyed.place < named);
+        let rank = |(.., trace): &(_, _, Trace)| (!trace.is_urgent(), trace.from);
+        let first = traces().map(|it| rank(&it)).min();
+        traces().filter(move |it| Some(rank(it)) == first).take(IDS_MAX)
     }
 
     pub fn is_tracing(&self) -> bool {
@@ -162,27 +168,36 @@ impl Payer {
 
     /// Whether a request that is most likely new waits for the answer.
     pub fn is_trace_urgent(&self) -> bool {
-        self.traces().any(|(.., trace)| !trace.was_pending)
+        self.traces().any(|(.., trace)| trace.is_urgent())
     }
 
     /// The next query, if any request is being traced.
     pub fn trace(&mut self) -> Option<&mut HistoryReader> {
-        let mut query = HistoryQuery::new(self.member, self.next_traced().next()?.2.from);
-        for (request, keyed, trace) in self.next_traced() {
+        let standing = self.tracer.as_ref().and_then(|it| it.standing(|named| self.trace_query(named)));
+        let named = standing.unwrap_or(self.payments.count());
+        let query = self.trace_query(named)?;
+        Some(HistoryReader::of(&mut self.tracer, query, named))
+    }
+
+    fn trace_query(&self, named: usize) -> Option<HistoryQuery> {
+        let mut query = HistoryQuery::new(self.member, self.next_traced(named).next()?.2.from);
+        for (request, keyed, trace) in self.next_traced(named) {
             query.until = query.until.max(Some(trace.until.min(self.account.next)));
             query.all_until = query.all_until.max(keyed.bound_until());
             query.ids.push(Nonce(keyed.mark));
             if !trace.is_doubtful {
                 self.seek_duplicates(request, keyed, &mut query);
+                query.payees.extend(trace.was_pending.then_some(keyed.purchase.payee));
             }
         }
-        Some(HistoryReader::of(&mut self.tracer, query))
+        Some(query)
     }
 
     /// Says whether three witnesses have now agreed on a page that takes some search further.
     pub fn hear_trace(&mut self, cx: &mut Context, answer: &HistoryAnswer, tag: Nonce) -> bool {
-        let reader = self.trace().is_some().then_some(&mut self.tracer).and_then(Option::as_mut);
-        let Some(agreed) = reader.and_then(|it| it.hear(answer, tag, &self.secret, cx.charter)) else {
+        let Some(named) = self.trace().map(|it| it.requests) else { return false };
+        let Some(agreed) = self.tracer.as_mut().and_then(|it| it.hear(answer, tag, &self.secret, cx.charter))
+        else {
             return false;
         };
         self.tracer = None;
@@ -191,7 +206,7 @@ impl Payer {
         let read = |(request, keyed, trace): (_, &Keyed, _)| {
             (request, keyed.stage, self.read_page(cx, (request, keyed), trace, &agreed))
         };
-        for (request, before, reading) in Vec::from_iter(self.next_traced().map(read)) {
+        for (request, before, reading) in Vec::from_iter(self.next_traced(named).map(read)) {
             match reading {
                 Reading::Found(order, date) => self.adopt(cx, request, &order, date),
                 Reading::Next(stage) if stage == before => continue,
@@ -224,7 +239,8 @@ impl Payer {
                 if is_released_repeat && may_be_first_try(order, &keyed.purchase) {
                     return Reading::Next(Stage::Lapsing);
                 }
-                trace.is_doubtful |= self.may_be_duplicate(request, keyed, order);
+                trace.is_doubtful |= self.may_be_duplicate(request, keyed, order)
+                    || trace.was_pending && order.pays(keyed.purchase.payee);
                 is_unknowable |=
                     self.may_stand_for(order, keyed, cx.charter) || keyed.is_put_off_by(order, trace.epoch);
             }
