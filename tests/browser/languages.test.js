@@ -66,3 +66,19 @@ test("dues that are set up in two languages are one standing order", async ({ va
   await tab(ada, "Inicio");
   await expect(ada.getByRole("link", { name: "Pagarlas con un pago fijo" })).toHaveAttribute("href", link);
 });
+
+test("the handset's own refusals are in the page's language, with the names in them as they were typed", async ({ valley }) => {
+  const ada = await valley.open("Ada", "more");
+  await ada.getByLabel("Language").selectOption("es");
+  await expect(heading(ada, "Más")).toBeVisible();
+  const wages = await valley.open("Ada", "wages");
+  await wages.getByLabel("Nombre de esta lista").fill("Marzo");
+  const sheet = "name,amount\nAda,5\nZed $&,5\nBruno,0\n";
+  await wages.locator("input[type=file]").setInputFiles({ name: "marzo.csv", mimeType: "text/csv", buffer: Buffer.from(sheet) });
+  await wages.locator("form button").last().click();
+  await expect(wages.getByRole("listitem")).toContainText(["línea 2: «Ada» es quien paga: borra esta línea", 'ningún miembro se llama "Zed $&": revisa cómo se escribe. Si acaba de unirse']);
+  await expect(wages.getByText("La línea 4 no paga nada, y se omite.")).toBeVisible();
+  await wages.getByLabel("Nombre de esta lista").fill(" ");
+  await wages.locator("form button").last().click();
+  await expect(problem(wages)).toHaveText("Dale a la lista un nombre corto y propio, como «Sueldos, marzo de 2027».");
+});

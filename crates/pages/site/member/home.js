@@ -1,9 +1,10 @@
 // The balance, and the latest payments.
 
 import { get, post } from "../shared/api.js";
-import { action, h, show, showEach, theirs, withoutCommands } from "../shared/dom.js";
+import { action, h, show, showEach, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { rich, t } from "../shared/phrases.js";
+import { said } from "../shared/said.js";
 import { link, wake } from "../shared/shell.js";
 import { attention } from "./attention.js";
 import { me, time } from "./me.js";
@@ -31,9 +32,9 @@ function standing({ balance, currency, checked, checked_s, checking, stood_down,
       h("small", {}, credit_limit ? t`Your balance may go down to ${money(-credit_limit)}.` : t`Your balance may not go below zero.`, set_aside > 0 && t` ${money(set_aside)} is set aside for pending payments.`),
       checked && asOf(checked_s, checking)),
     !radio_answering && h("p.note.bad", {}, t`The radio is not answering, so nothing can be sent or received. Check that it is plugged in. If it is, the handset’s log says what else to check.`),
-    loss && h("div.stack", {}, h("p.note.bad", {}, withoutCommands(loss)),
+    loss && h("div.stack", {}, h("p.note.bad", {}, said(loss)),
       h("a.button.plain", { href: link("restore") }, t`Restore a backup`), action(t`I have read this`, () => post("/v1/loss/dismiss"), ".plain")),
-    ...(radio_answering ? troubles : []).filter((words) => words !== loss).map((words) => h("p.note.waiting", {}, withoutCommands(words))),
+    ...(radio_answering ? troubles : []).filter((words) => words !== loss).map((words) => h("p.note.waiting", {}, said(words))),
     !checked && !stood_down && h("p.note", {}, t`Each time the handset starts, or you ask, it checks this balance with the relays. Until then it may be out of date, but you need not wait.`),
     frozen && h("p.note.bad", {}, t`The steward has frozen your key, so you cannot pay. Ask them to thaw it, or to move your account to a new one.`),
     departure && h("p.note.bad", {}, departure === "left"

@@ -1,6 +1,7 @@
 // Elements are built from values and never from markup, so no name or message can become part of the page.
 
 import { plainDigits } from "./format.js";
+import { said } from "./said.js";
 
 const SVG = "http://www.w3.org/2000/svg";
 
@@ -84,12 +85,9 @@ export function choice(label, name, options, chosen) {
     h("select", { id, name }, options.map(([value, words]) => h("option", { value, selected: value === chosen }, words))));
 }
 
-/** The API names a command after each button that does the same, and a phone has no use for it. */
-export const withoutCommands = (words) => words.replace(/,? or (with|run|from) `harrow [^`]*`/g, "");
-
 /** The API's errors read `field: what is wrong: the cure`. */
 export function sentence(error) {
-  const words = withoutCommands(error.message).replace(/^[a-z_]+: /, "");
+  const words = said(error.message.replace(/^[a-z_]+: /, ""));
   return words[0].toUpperCase() + words.slice(1) + (/[.?]$/.test(words) ? "" : ".");
 }
 

@@ -1,8 +1,9 @@
 // @ts-check
 // Importing a spreadsheet, from a file or pasted. Nothing changes until its preview is accepted.
 
-import { action, field, form, h, theirs, withoutCommands } from "./dom.js";
+import { action, field, form, h, theirs } from "./dom.js";
 import { plural, t } from "./phrases.js";
+import { said } from "./said.js";
 
 /** @typedef {{ added: number, updated: number, unchanged: number, unused: string[], notes: string[], faults: string[] }} Import */
 /** @typedef {{ summary: string[], details?: HTMLElement | false, faults?: string[], obstacle?: string, label?: string,
@@ -35,8 +36,8 @@ export function previewForm(preview, ...fields) {
     const { summary, details, faults = [], obstacle = t`Nothing is imported`, label = t`Accept`, accept } = await preview(typed);
     const accepting = accept && action(label, async () => outcome.replaceChildren(h("p.note.good", {}, await accept(accepting.querySelector(".problem")))));
     const refusing = h("div.problem", {}, faults.length > 1 ? t`${obstacle} until these are mended:` : t`${obstacle} until this is mended:`,
-      h("ul", {}, faults.map((fault) => h("li", {}, theirs(withoutCommands(fault))))));
-    outcome.append(...summary.map((words) => h("p", {}, theirs(words))), ...(faults.length ? [refusing, details] : [details, accepting]).filter(Boolean));
+      h("ul", {}, faults.map((fault) => h("li", {}, theirs(said(fault))))));
+    outcome.append(...summary.map((words) => h("p", {}, theirs(said(words)))), ...(faults.length ? [refusing, details] : [details, accepting]).filter(Boolean));
     outcome.scrollIntoView({ block: "nearest" });
   }
   const asking = form(submit, fields, h("button.plain", {}, t`Preview`));
