@@ -93,3 +93,30 @@ fn main() -> ExitCode {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    fn unexplained(command: &clap::Command) -> Vec<String> {
+        let bare = command.get_arguments().filter(|it| !it.is_hide_set() && it.get_help().is_none());
+        let own = bare.map(|it| it.get_id().to_string());
+        let below = command.get_subcommands().filter(|it| !it.is_hide_set()).flat_map(unexplained);
+        own.chain(below).map(|it| format!("{} {it}", command.get_name())).collect()
+    }
+
+    #[test]
+    fn the_help_explains_every_argument() {
+        assert_eq!(unexplained(&super::Command::command()), [""; 0]);
+    }
+
+    #[test]
+    fn nobody_loses_their_wardens_by_naming_none() {
+        let parses = |more: &[&str]| {
+            super::Command::command()
+                .try_get_matches_from([&["harrow", "wardens", "--handset", "h"], more].concat())
+                .is_ok()
+        };
+        assert!(!parses(&[]) && parses(&["--none"]) && parses(&["Ann"]) && !parses(&["Ann", "--none"]));
+    }
+}

@@ -21,7 +21,9 @@ pub fn report(text: &str) {
     }
 }
 
-/// Standard error may be the same full file, and then only the exit status is left.
+/// Standard error may be the same full file, and then only the exit status is left. An error may quote a file from
+/// anyone, which must not be able to steer the terminal.
 pub fn warn(words: &str) {
+    let words = words.replace(|it: char| it.is_control() && it != '\n', " ");
     let _ = writeln!(stderr(), "harrow: {words}");
 }

@@ -257,3 +257,19 @@ fn an_imported_date_is_saved_as_a_date_in_the_plans_list() {
     let saved = std::fs::read_to_string(folder.path().join("members.csv")).unwrap();
     assert!(saved.ends_with(",2027-05-12\n"), "{saved}");
 }
+
+#[test]
+fn a_name_that_was_copied_from_a_web_page_can_be_typed() {
+    assert_eq!(read("name,village,limit\nAnn\u{a0}Lee,Foot,1\u{a0}500"), "Ann Lee 150000");
+}
+
+#[test]
+fn sums_are_read_in_other_digits_and_as_warily() {
+    assert_eq!(read("name,village,limit\nAnn,Foot,\u{61c}١٬٥٠٠٫٢٥\nBo,Foot,５０．５"), "Ann 150025, Bo 5050");
+    assert_refused("name,village,limit\nAnn,Foot,١٫٥٠٠", 2, "mend “limit”");
+    assert_refused(
+        "name,village,limit,notes\nAnn,Foot,١,٥٠٠\nBo,Foot,٢,٠٠٠",
+        2,
+        "may be one number or two cells",
+    );
+}

@@ -6,7 +6,7 @@ use std::io::Cursor;
 use anyhow::{Result, ensure};
 use csv::StringRecord;
 
-use crate::{BYTES_MAX, Column, text, workbook};
+use crate::{BYTES_MAX, Column, money, text, workbook};
 
 const COLUMNS_MAX: usize = 200;
 pub const UNREADABLE: &str =
@@ -51,7 +51,8 @@ impl Table {
     pub fn holds_figures(&self, place: usize) -> bool {
         let mut cells = self.rows.iter().map(|(_, cells)| cells.get(place));
         let filled = cells.clone().flatten().filter(|it| !it.is_empty());
-        let digits = Vec::from_iter(filled.map(|it| it.bytes().take_while(u8::is_ascii_digit).count()));
+        let digits =
+            Vec::from_iter(filled.map(|it| money::plain(it).bytes().take_while(u8::is_ascii_digit).count()));
         digits.len() > 1
             && [2, 3].iter().all(|tail| digits.iter().any(|it| it != tail))
             && cells.all(|cell| cell.is_some_and(|it| !it.contains(char::is_alphabetic)))

@@ -3,6 +3,24 @@
 const MINUSES: [char; 3] = ['-', '−', '–'];
 pub const CURRENCY_SIGNS: [char; 4] = ['£', '$', '€', '¥'];
 
+/// The zeros of the Arabic, Persian, Devanagari, Bengali and full-width digits.
+const ZEROS: [char; 5] = ['٠', '۰', '०', '০', '０'];
+
+/// With those digits and their marks as ASCII has them, and without the marks that only set a text's direction.
+pub fn plain(figures: &str) -> String {
+    let digit =
+        |it| ZEROS.iter().find_map(|&zero| char::from_digit(u32::from(it).checked_sub(zero.into())?, 10));
+    let plain = |it| match it {
+        '٫' | '．' => Some('.'),
+        '٬' => Some(' '),
+        '，' => Some(','),
+        '－' => Some('-'),
+        '\u{61c}' | '\u{200e}' | '\u{200f}' => None,
+        _ => digit(it).or(Some(it)),
+    };
+    figures.chars().filter_map(plain).collect()
+}
+
 /// Whether it has a minus sign at either end, or is in brackets.
 pub fn is_negative(sum: &str) -> bool {
     let mut margins = sum.split(|it: char| it.is_ascii_digit());
@@ -12,6 +30,7 @@ pub fn is_negative(sum: &str) -> bool {
 
 /// `None` if it is no sum, or could be either of two. That is so of `1.500`, and of `1,500` with `decimal_commas`.
 pub fn hundredths(sum: &str, decimal_commas: bool) -> Option<i64> {
+    let sum = &plain(sum);
     let is_sign = |it| MINUSES.contains(&it) || CURRENCY_SIGNS.contains(&it) || "+()".contains(it);
     let figures = sum.trim_matches(|it: char| it.is_whitespace() || is_sign(it));
     let (units, cents) =

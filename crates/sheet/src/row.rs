@@ -20,8 +20,10 @@ impl Row<'_> {
         self.line
     }
 
+    /// A no-break space, as in a name that was copied from a web page, becomes one that can be typed.
     pub fn optional(&self, column: Column) -> String {
-        self.sheet.place_of(column).and_then(|place| self.cells.get(place)).unwrap_or_default().into()
+        let cell = self.sheet.place_of(column).and_then(|place| self.cells.get(place));
+        cell.unwrap_or_default().replace(['\u{a0}', '\u{202f}'], " ")
     }
 
     pub fn text(&self, column: Column) -> Result<String> {
@@ -56,7 +58,12 @@ impl Row<'_> {
 
     pub fn number(&self, column: Column) -> Result<f64> {
         let text = self.text(column)?;
-        let number = text.replace(',', ".").replace('−', "-").parse().ok().filter(|it: &f64| it.is_finite());
+        let number = money::plain(&text)
+            .replace(',', ".")
+            .replace('−', "-")
+            .parse()
+            .ok()
+            .filter(|it: &f64| it.is_finite());
         number.with_context(|| format!("“{text}” is no number: write “{}” like 1.25", column[0]))
     }
 
@@ -72,7 +79,7 @@ impl Row<'_> {
     /// A sum and the next cell that also read as one sum are two only where the sheet's layout shows it.
     fn check_whole(&self, place: usize, column: Column) -> Result<()> {
         let Sheet { headings, table, holds_figures, .. } = self.sheet;
-        let [cell, next] = [place, place + 1].map(|it| self.cells.get(it).unwrap_or_default());
+        let [cell, next] = [place, place + 1].map(|it| money::plain(self.cells.get(it).unwrap_or_default()));
         let may_be_one = table.delimiter == Some(b',')
             && cell.ends_with(|it: char| it.is_ascii_digit())
             && next.starts_with(|it: char| it.is_ascii_digit())

@@ -33,6 +33,7 @@ pub enum Command {
     },
     /// Save the household's texts and payments in a file that only their recovery words open
     Backup {
+        /// The file to write. Only an earlier backup of this household is overwritten
         file: PathBuf,
         #[command(flatten)]
         handset: Handset,

@@ -22,6 +22,7 @@ pub enum Command {
         /// Like "Wages, March 2027". Under one name no line is paid twice
         #[arg(long)]
         name: String,
+        /// Pay it
         #[arg(long)]
         accept: bool,
         #[command(flatten)]
@@ -32,10 +33,12 @@ pub enum Command {
     StandingOrder(Standing),
     /// Send a bill, which stays until it is paid. `harrow cancel-sale` withdraws it
     Bill {
+        /// The member who is to pay it
         customer: String,
         /// Like 12.50
         #[arg(value_parser = money::parse, allow_negative_numbers = true)]
         amount: u64,
+        /// What it is for. The customer sees it
         #[arg(long, default_value = "")]
         note: String,
         #[command(flatten)]
@@ -49,6 +52,7 @@ pub enum Command {
 pub enum Standing {
     /// Set one up, or change the one that has this payee and note
     Set {
+        /// The member's name
         payee: String,
         /// Like 12.50
         #[arg(value_parser = money::parse, allow_negative_numbers = true)]
@@ -62,6 +66,7 @@ pub enum Standing {
         /// Like 2027-03 [default: this month, or the next if the day has passed]
         #[arg(long, value_name = "MONTH")]
         first_month: Option<String>,
+        /// Like 2027-12 [default: it goes on until it is stopped]
         #[arg(long, value_name = "MONTH")]
         last_month: Option<String>,
         #[command(flatten)]
@@ -71,12 +76,14 @@ pub enum Standing {
     List(Handset),
     /// Say that one which a restore has paused is still wanted
     Keep {
+        /// As `harrow standing-order list` shows it
         id: u64,
         #[command(flatten)]
         handset: Handset,
     },
     /// Pay no more months
     Stop {
+        /// As `harrow standing-order list` shows it
         id: u64,
         #[command(flatten)]
         handset: Handset,

@@ -24,12 +24,14 @@ pub enum Command {
     },
     /// Say a line to your village, or with none, list what has been said. Nobody confirms that they have heard it
     Village {
+        /// Up to 100 bytes, in quotation marks
         body: Option<String>,
         #[command(flatten)]
         handset: Handset,
     },
     /// Take down an offer, a want or a line to the village
     Withdraw {
+        /// As `harrow offers` or `harrow village` shows it
         id: u64,
         /// Another member's, as the steward
         #[arg(long)]
@@ -39,7 +41,9 @@ pub enum Command {
     },
     /// Send a text to each member of a group
     Group {
+        /// The group's name
         name: String,
+        /// The text, in quotation marks
         body: String,
         /// Each of the other members, to begin a group [default: those of your only group with this name]
         #[arg(long, value_name = "MEMBER")]
@@ -51,7 +55,12 @@ pub enum Command {
     Groups(Handset),
     /// Choose up to four members who get your urgent calls. Ask them first
     Wardens {
+        /// They replace those whom you had. `harrow calls` lists those
+        #[arg(required_unless_present = "none")]
         names: Vec<String>,
+        /// Have no wardens
+        #[arg(long, conflicts_with = "names")]
+        none: bool,
         #[command(flatten)]
         handset: Handset,
     },
@@ -66,7 +75,9 @@ pub enum Command {
     Calls(Handset),
     /// Tell a caller that you have seen their call or, with your own name, stop repeating yours
     CloseCall {
+        /// The member who made it
         caller: String,
+        /// As `harrow calls` shows it
         id: u64,
         #[command(flatten)]
         handset: Handset,
@@ -75,6 +86,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Posting {
+    /// Up to 100 bytes, in quotation marks
     body: String,
     /// For how long it is shown, up to 60 [default: 30]
     #[arg(long)]
@@ -124,7 +136,7 @@ pub async fn run(command: Command) -> Result<()> {
                 .await
         }
         Command::Groups(handset) => handset.get("/v1/groups", |all: &Vec<_>| groups(all)).await,
-        Command::Wardens { names, handset } => {
+        Command::Wardens { names, handset, .. } => {
             handset.post("/v1/calls/wardens", &Wardens { member: None, wardens: names }, calls).await
         }
         Command::Call { body, request } => {

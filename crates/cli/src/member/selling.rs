@@ -20,6 +20,7 @@ pub enum Command {
         /// Ask this member to pay it, by radio
         #[arg(long, value_name = "MEMBER")]
         customer: Option<String>,
+        /// What is sold. The customer sees it
         #[arg(long, default_value = "")]
         note: String,
         #[command(flatten)]
@@ -34,6 +35,7 @@ pub enum Command {
     },
     /// Show a QR code that asks for a payment
     Code {
+        /// Like 12.50 [default: the customer keys it in]
         #[arg(value_parser = money::parse, allow_negative_numbers = true)]
         amount: Option<u64>,
         /// The number of the sale that it is for, as `harrow sell` prints it
@@ -81,6 +83,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Taking {
+    /// The member who paid it
     payer: String,
     /// The payer's number for it, as `harrow takings` shows
     seq: u32,

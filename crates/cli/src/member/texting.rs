@@ -15,7 +15,9 @@ use super::handset::{Handset, Request, with_query};
 pub enum Command {
     /// Write to a member
     Text {
+        /// The member's name
         recipient: String,
+        /// Up to 1,000 bytes, in quotation marks
         body: String,
         #[command(flatten)]
         request: Request,
@@ -26,12 +28,14 @@ pub enum Command {
     Sent(Listing),
     /// Send a text that is held, and those behind it. On a handset that was replaced, this takes the account back
     ConfirmText {
+        /// As `harrow sent` shows it
         id: u64,
         #[command(flatten)]
         handset: Handset,
     },
     /// Move the texts to and from a member into the archive
     Archive {
+        /// The member's name
         with: String,
         /// Bring them back instead
         #[arg(long)]
@@ -41,6 +45,7 @@ pub enum Command {
     },
     /// Delete the texts to and from a member, on this handset. Any that are not yet delivered are kept
     DeleteTexts {
+        /// The member's name
         with: String,
         #[command(flatten)]
         listing: Listing,

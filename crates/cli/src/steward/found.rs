@@ -31,6 +31,7 @@ pub struct Args {
     /// With --komunitin: the village of whoever lives in a place that is not on the map
     #[arg(long, requires = "komunitin")]
     village: Option<String>,
+    /// With --komunitin: add them
     #[arg(long, requires = "komunitin")]
     accept: bool,
 }

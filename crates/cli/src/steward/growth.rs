@@ -14,12 +14,14 @@ use crate::member::handset::Handset;
 pub enum Command {
     /// Admit a member who will share a handset that is in use
     Join {
+        /// The newcomer's name
         name: String,
         /// What `harrow keys apply` printed for them
         application: String,
         /// Any member of the household
         #[arg(long, value_name = "MEMBER")]
         household: String,
+        /// How far below zero they may go, like 50.00
         #[arg(long, value_parser = money::parse, allow_negative_numbers = true, default_value = "0")]
         limit: u64,
         #[command(flatten)]
@@ -27,13 +29,16 @@ pub enum Command {
     },
     /// Make room for more members at a spot
     Room {
+        /// A village, or a market as in "market (The Green)"
         spot: String,
+        /// How many more members
         count: u16,
         #[command(flatten)]
         desk: Handset,
     },
     /// Let a member leave. It stops their payments, and they have left once every ward shows a balance of zero
     Leave {
+        /// The member's name
         name: String,
         /// Let them stay, or come back
         #[arg(long)]
@@ -45,6 +50,7 @@ pub enum Command {
     Relocate {
         /// Any member of the household
         name: String,
+        /// The village that they have moved to
         spot: String,
         #[command(flatten)]
         desk: Handset,
@@ -70,12 +76,14 @@ pub enum Command {
     },
     /// Add a relay on a new roof
     AddRelay {
+        /// A name for the new relay
         name: String,
         /// What `harrow keys relay` printed for it
         card: String,
-        /// Its position on the survey's map
+        /// How far east it is on the exchange's map
         #[arg(long, allow_negative_numbers = true)]
         x_km: f64,
+        /// And how far north
         #[arg(long, allow_negative_numbers = true)]
         y_km: f64,
         #[command(flatten)]
@@ -107,6 +115,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Closing {
+    /// The member whose account it is
     name: String,
     /// Their whole balance, like 12.50
     #[arg(value_parser = money::parse, allow_negative_numbers = true)]

@@ -51,12 +51,14 @@ pub struct Args {
 enum Command {
     /// Admit a member, with a handset of their own
     Admit {
+        /// The newcomer's name
         name: String,
         /// What `harrow keys apply` printed for them
         application: String,
         /// A spot with a vacancy
         #[arg(long, value_name = "SPOT")]
         home: String,
+        /// How far below zero they may go, like 50.00
         #[arg(long, value_parser = money::parse, allow_negative_numbers = true, default_value = "0")]
         limit: u64,
         #[command(flatten)]
@@ -64,7 +66,9 @@ enum Command {
     },
     /// Raise or lower a member's credit limit
     Limit {
+        /// The member's name
         name: String,
+        /// How far below zero they may go, like 80.00
         #[arg(value_parser = money::parse, allow_negative_numbers = true)]
         limit: u64,
         #[command(flatten)]
@@ -74,6 +78,7 @@ enum Command {
     Import {
         /// An .xlsx or CSV file with the columns name and limit, and for newcomers village and application
         file: PathBuf,
+        /// Make the changes
         #[arg(long)]
         accept: bool,
         #[command(flatten)]
@@ -81,6 +86,7 @@ enum Command {
     },
     /// Stop an account from paying. It can still be paid
     Freeze {
+        /// The member's name
         name: String,
         /// Let it pay again, with the same key
         #[arg(long)]
@@ -100,6 +106,7 @@ enum Command {
     },
     /// Give a dead or stolen relay's seats to a new one
     Replace {
+        /// Its name, as `harrow steward relays` shows it
         relay: String,
         /// What `harrow keys relay` printed for the new one
         card: String,
@@ -110,6 +117,7 @@ enum Command {
     Growth(growth::Command),
     /// Broadcast a short notice
     Notice {
+        /// Up to 110 bytes, in quotation marks
         body: String,
         /// To this village alone
         #[arg(long)]
@@ -147,7 +155,9 @@ enum Command {
     },
     /// Correct a member's name. The old one still reaches them
     Rename {
+        /// As it is now
         name: String,
+        /// As it should be
         new_name: String,
         #[command(flatten)]
         desk: Handset,
@@ -156,6 +166,7 @@ enum Command {
     Opening {
         /// The name under which the founding's list has it
         listed: String,
+        /// The member who is to have it
         #[arg(required_unless_present = "take_back")]
         name: Option<String>,
         /// Take it from the member who has it, and let it wait again
@@ -199,6 +210,7 @@ enum Command {
     Dues(dues::Args),
     /// After a handover, save the audits, the notices and the list of those yet to join, for the new steward
     Records {
+        /// The file to write or, with --saved-by, to read
         file: PathBuf,
         /// As the new steward, add those of the file that this member saved
         #[arg(long, value_name = "NAME")]
@@ -210,6 +222,7 @@ enum Command {
     ///
     /// After an amendment it waits until five relays of the steward's ward have noted that.
     Charter {
+        /// The file to write
         file: PathBuf,
         #[command(flatten)]
         desk: Handset,

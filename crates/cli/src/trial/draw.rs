@@ -11,6 +11,7 @@ use harrow_scenario::draw::{Day, Recipe, Shape};
 pub struct Args {
     /// The folder to write the scenario to
     scenario: PathBuf,
+    /// The same seed draws the same scenario
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Draw this day of the benchmark, at full size
@@ -61,17 +62,22 @@ pub struct Hardships {
 #[derive(clap::Args)]
 #[command(next_help_heading = "A small valley")]
 struct Small {
+    /// How many relays
     #[arg(long, default_value_t = Recipe::HAMLET.relays)]
     relays: usize,
+    /// How many members
     #[arg(long, default_value_t = Recipe::HAMLET.members)]
     members: usize,
+    /// How many radio channels
     #[arg(long, default_value_t = Recipe::HAMLET.channels)]
     channels: u8,
     /// How long members pay and text for
     #[arg(long, default_value_t = Recipe::HAMLET.minutes)]
     minutes: u32,
+    /// How many payments are made
     #[arg(long, default_value_t = Recipe::HAMLET.payments)]
     payments: usize,
+    /// How many texts are written
     #[arg(long, default_value_t = Recipe::HAMLET.texts)]
     texts: usize,
     /// How many things go wrong: power cuts, old backups, lost handsets, partitions and the like

@@ -87,6 +87,14 @@ fn the_folder_that_is_founded_is_the_one_that_was_planned_and_played() {
 }
 
 #[test]
+fn an_error_that_quotes_a_file_cannot_steer_the_terminal() {
+    let exchange = Exchange::with(SEVENTH, "");
+    fs::write(exchange.at("members.csv"), "name,village\n\x1b[2JAnn,Foot\n").unwrap();
+    let said = fails(&mut exchange.run("found", &["--now"]));
+    assert!(said.contains("[2JAnn” cannot name a member") && !said.contains('\x1b'), "{said:?}");
+}
+
+#[test]
 fn an_exchange_learns_its_language_from_a_sample_however_that_was_saved() {
     let sample = String::from_iter((0..500).map(|it| format!("Nos vemos mañana a las {it}\n")));
     let found = |file: &[u8]| {
