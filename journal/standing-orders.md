@@ -66,4 +66,6 @@ These are from one run of `harrow demo --quiet --speed 10`, by its eight relays'
 | A bill between neighbours | none to see | 2 s |
 | A sheet of 30 lines to six members | 16 | 30 min |
 
+At `2f1c6be2` such a sheet was done in under 200 s, in one run. Its airtime was not read again.
+
 A large valley's paths are longer. At 3 s for a payment from home, the dues of 4,000 members would take about 110 s in each of their night hours, of the 2,520 s that 70 relays have. That is arithmetic, and was not simulated.

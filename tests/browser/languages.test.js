@@ -22,6 +22,18 @@ test.describe("on an Arabic phone", () => {
     await expect(ada.locator(".figure")).toContainText("\u200e−4.50");
     for (const view of VIEWS) await inspect(await opened(valley, view), `arabic-${view}`);
   });
+
+  test("a long English text is listed by its beginning", async ({ valley }) => {
+    await valley.api("Bruno", "/v1/texts", { id: 1, recipient: "Ada", body: `Start ${"and so on ".repeat(20)}` });
+    const words = (await opened(valley, "texts")).locator("small bdi");
+    const [box, room] = [await words.boundingBox(), await words.locator("..").boundingBox()];
+    expect(box.x).toBeGreaterThanOrEqual(room.x);
+  });
+});
+
+test("the form for a housemate's words has the width of the phone", async ({ valley }) => {
+  const page = await opened(valley, "words");
+  expect((await page.getByLabel("Recovery words").boundingBox()).width).toBeGreaterThan(300);
 });
 
 async function opened(valley, view) {
@@ -52,8 +64,9 @@ test("a cancelled request has no button in another language", async ({ valley })
   await expect(heading(ada, "Más")).toBeVisible();
   const log = (await valley.open("Ada", "chat?name=Bruno")).getByRole("log");
   await expect(log.getByRole("link")).toHaveText("Pagar 4.50");
+  await expect(log).toContainText("Por favor, paga 4.50 (venta ");
   await valley.api("Bruno", "/v1/sales/1/cancel", {});
-  await expect(log).toContainText("Cancelled: do not pay");
+  await expect(log).toContainText("Cancelado: no pagues 4.50");
   expect(await log.getByRole("link").count()).toBe(0);
 });
 

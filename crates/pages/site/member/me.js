@@ -3,7 +3,7 @@
 import { download, get } from "../shared/api.js";
 import { badge, h, theirs } from "../shared/dom.js";
 import { shortNumber, when } from "../shared/format.js";
-import { t } from "../shared/phrases.js";
+import { rich, t } from "../shared/phrases.js";
 
 const AVATAR_HUES = [210, 265, 330, 20, 190, 300];
 
@@ -37,7 +37,7 @@ export function avatar(name) {
 /** A line of a list: who, with a little under their name, and something at the end. */
 export const personRow = (href, name, below, ...end) =>
   h("li", {}, h("a.row", { href }, avatar(name),
-    h("span.grow", {}, h("strong", {}, theirs(name || t`A new member`)), below && h("small", {}, below)),
+    h("span.grow", {}, h("strong", {}, theirs(name || t`A new member`)), below && h("small.about", {}, below)),
     h("span.end", {}, end)));
 
 const BADGES = {
@@ -57,4 +57,4 @@ export const verdict = (tone, heading, ...below) =>
   h(`div.verdict.${tone}`, {}, h("span.sign", { "aria-hidden": "true" }), h("h2", {}, heading), below);
 
 /** The stall and its customer see the same few digits, large enough to compare across a counter. */
-export const saleNumber = (number) => number != null && h("p.sale-number", {}, t`Sale ${shortNumber(number)}`);
+export const saleNumber = (number) => number != null && h("p.sale-number", {}, rich`Sale ${h("bdi", {}, shortNumber(number))}`);

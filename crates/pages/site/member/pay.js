@@ -4,7 +4,7 @@ import { freshId, post, unanswered } from "../shared/api.js";
 import { withCounter } from "../shared/counter.js";
 import { field, form, h, theirs } from "../shared/dom.js";
 import { duration, money, readMoney, shortNumber } from "../shared/format.js";
-import { t } from "../shared/phrases.js";
+import { rich, t } from "../shared/phrases.js";
 import { go, link } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { avatar, me } from "./me.js";
@@ -104,7 +104,7 @@ export async function confirm(values) {
     refresh,
     body: [
       h("div.card.centred", {}, h("span.soft", {}, t`You are paying`), h("p.figure", {}, money(amount)), greet(payee), note && h("p", {}, theirs(note)),
-        sale != null && h("small", {}, t`Sale ${shortNumber(sale)}`)),
+        sale != null && h("small", {}, rich`Sale ${h("bdi", {}, shortNumber(sale))}`)),
       warning,
       frozen && h("p.note.bad", {}, t`The steward has frozen your key, so this will probably be refused. Ask them to thaw it, or to move your account to a new one.`),
       checked && !frozen && amount > room && h("p.note.waiting", {}, t`That is more than the ${money(room)} that you have left, so it will probably be refused.`),

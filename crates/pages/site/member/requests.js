@@ -2,14 +2,30 @@
 // A stall's request for payment is a text. Its button asks for what is still owed, for as long as the sale is open.
 
 import { get } from "../shared/api.js";
-import { h } from "../shared/dom.js";
+import { h, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
-import { t } from "../shared/phrases.js";
+import { rich, t } from "../shared/phrases.js";
 import { link } from "../shared/shell.js";
 import { nameToday, stateBadge, time } from "./me.js";
 
 /** @typedef {{ number: number, note: string, sale: number, given: number, owed: number, lapsed: boolean, state: string | null,
  *   paid_before_s: number | null, paid_by_name_s: number | null }} Standing */
+
+/** The texts that a till writes, as crates/member/src/requests.rs words them on the air. */
+const OF_A_TILL = /^(Please pay|Bill: please pay|Cancelled: do not pay|Someone else has paid ([\d.]+) of) ([\d.]+)(?: for (.+))? \(sale (\d+)\)$/s;
+
+/**
+ * A text as it is shown: a till's is in the reader's language, and any other as it was written.
+ * @param {string} body
+ */
+export function wordsOf(body) {
+  const [, lead, part, sum, note, sale] = body.match(OF_A_TILL) ?? [];
+  if (!lead) return body;
+  const price = note ? [sum, rich` for ${theirs(note)}`] : sum;
+  if (part) return rich`Someone else has paid ${part} of ${price} (sale ${sale})`;
+  if (lead.startsWith("Cancelled")) return rich`Cancelled: do not pay ${price} (sale ${sale})`;
+  return lead.startsWith("Bill") ? rich`Bill: please pay ${price} (sale ${sale})` : rich`Please pay ${price} (sale ${sale})`;
+}
 
 /**
  * Gives each request among a conversation's texts its standing.

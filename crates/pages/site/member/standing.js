@@ -74,7 +74,7 @@ export async function order({ id, payee: picked, amount: price = "", note: about
     ...FRAME,
     body: form(submit,
       h("h2", {}, rich`To ${theirs(payee)}`, old?.note && [" · ", theirs(old.note)]),
-      others.map((it) => h("p.note.waiting", {}, t`You pay them ${money(it.amount)} a month already`, it.note && [rich` for ${theirs(it.note)}`], t`. Under the same words this takes its place, and under others it comes on top.`)),
+      others.map((it) => h("p.note.waiting", {}, t`You pay them ${money(it.amount)} a month already`, it.note && [rich` for ${theirs(it.note)}`], t`. If this one is for the same thing, it replaces that. Otherwise you pay both.`)),
       field(t`Amount each month`, { name: "amount", class: "figure", inputmode: "decimal", placeholder: "0.00", value: old ? money(old.amount) : price }),
       !old && field(t`What is it for?`, { name: "note", value: about, maxlength: 100 }),
       choice(t`Day of the month`, "day", [["", t`Any quiet night`], ...days], String(old?.day ?? "")),

@@ -7,7 +7,7 @@ import { go, link, wake } from "../shared/shell.js";
 import { composer } from "./composer.js";
 import { directory } from "./directory.js";
 import { me, nameToday, personRow, time } from "./me.js";
-import { answer, markRequests } from "./requests.js";
+import { answer, markRequests, wordsOf } from "./requests.js";
 import { unreadTexts } from "./unread.js";
 import { markSentAgain, sendButton } from "./unsent.js";
 
@@ -68,7 +68,7 @@ export function texts({ archived }) {
   const inGroups = h("span");
   const latest = textFollower({ archived, latest: true, last: TEXTS_SHOWN + me.muted.length });
   const row = ({ name, body, at_s, progress, unread }) =>
-    personRow(link("chat", { name, archived }), name, [progress && t`You: `, theirs(body)],
+    personRow(link("chat", { name, archived }), name, [progress && t`You: `, theirs(wordsOf(body))],
       h("small", {}, time(at_s)), unread ? h("span.count", {}, t`${unread} new`) : progress && h("small", {}, progress));
   return {
     title: archived ? t`Archived texts` : t`Texts`,
@@ -108,7 +108,7 @@ function bubble(text) {
   const { name, body, at_s, written_s, progress, request, unordered } = text;
   return h(`div.bubble.${progress ? "mine" : "yours"}`, {},
     h("span.unseen", {}, progress ? t`You:` : [theirs(name), ":"]),
-    h("p", { dir: "auto" }, body),
+    h("p", { dir: "auto" }, wordsOf(body)),
     request && answer(name, request),
     unordered && h("p", {}, h("small", {}, h("span.undelivered", {}, t`May be out of order, or a repeat: a handset was replaced or restored, or two are in use.`))),
     h("small", {}, written_s != null && t`Written about ${time(written_s)} · arrived `, time(at_s),

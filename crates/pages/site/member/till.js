@@ -68,7 +68,7 @@ const MAY_BE_INCOMPLETE = t`This total may be short: the handset may have no rec
 function waitingSale({ id, number, server, amount, customer, order_from, may_be_paid, owed, at_s }) {
   const who = order_from ?? customer;
   return h("li", {}, h("a", { href: link("sale", { id }) }, h("span.sum", {}, money(amount)), h("small", {}, who ? theirs(who) : time(at_s)),
-    h("small.whole", {}, h("span.unseen", {}, t`Sale `), shortNumber(number)), server && h("small", {}, theirs(server)),
+    h("small.whole", {}, h("span.unseen", {}, t`Sale `), h("bdi", {}, shortNumber(number))), server && h("small", {}, theirs(server)),
     (order_from || may_be_paid) && h("small.ordered", {}, may_be_paid ? t`May be paid` : t`Order in hand`),
     owed < amount && h("small.ordered", {}, t`Only ${money(amount - owed)} paid`)));
 }
@@ -98,7 +98,7 @@ function paidSale(paid) {
 
 /** In a rush the list of payments is below the screen, so the latest are also over the keypad. */
 const justPaid = ({ customer, amount, for_sale }) =>
-  h("li", {}, h("span.sum", {}, `✓ ${money(amount)}`), theirs(customer), h("strong.number", {}, for_sale == null ? t`no sale` : shortNumber(for_sale)));
+  h("li", {}, h("span.sum", {}, `✓ ${money(amount)}`), theirs(customer), h("strong.number", {}, for_sale == null ? t`no sale` : h("bdi", {}, shortNumber(for_sale))));
 
 const givenBack = ({ customer, seq, amount, for_sale, at_s, recovered }) =>
   personRow(receiptLink(customer, seq), customer, [at_s != null && time(at_s), for_sale != null && t` · sale ${for_sale}`],

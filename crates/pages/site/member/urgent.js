@@ -99,7 +99,7 @@ export async function wardens() {
     title: t`Choose my wardens`,
     back: link("urgent"),
     tab: "home",
-    body: form(submit, h("p", {}, t`Pick up to four who live near you, and ask them first. A pocket handset rings by itself, so it makes the best warden’s.`),
+    body: form(submit, h("p", {}, t`Pick up to four who live near you, and ask them first. Someone with a pocket handset is best, since it rings by itself.`),
       chosen.element, h("button.large", {}, t`Save`)),
   };
 }
