@@ -1,6 +1,7 @@
 //! A member's payments in and out, for the page and for a spreadsheet.
 
 pub mod balances;
+pub mod dating;
 
 use std::collections::BTreeSet;
 
@@ -51,8 +52,9 @@ pub struct Statement {
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Line {
+    /// When it was keyed in or came, by this handset's clock.
     pub at_s: f64,
-    /// Of a taking that reached this handset at `at_s`, and was made before it started.
+    /// The time that it bears, if not that: it is a taking from before the handset started, or the clock was wrong.
     pub made_s: Option<f64>,
     /// Of a taking that came an hour or more after the time on its certificate: that time.
     #[serde(default)]

@@ -20,17 +20,17 @@ use harrow_node::{Handset, Payment, Taking};
 use super::account::{is_spent, payments_of, sum};
 use super::backups::shelves;
 use super::forms::{State, made_s, stamped_s};
-use super::till::{Listing, Period, load_till, reading_s, times_made};
+use super::till::{Listing, Period, load_till, reading_s};
 use super::{Caller, Household, Problem};
 use crate::dates::Almanac;
 use crate::driver::Turn;
 use crate::statement::balances::{Balances, Movement, Place};
+use crate::statement::dating;
 use crate::statement::{Kind, Line, Statement, local_time, newest_first};
 
 /// A till archives no taking while it has fewer than this, nor any that is younger than that.
 const TAKINGS_ALWAYS_KEPT: usize = 200;
-const TAKINGS_KEPT_S: f64 = 40.0 * DAY_S;
-const DAY_S: f64 = 86_400.0;
+const TAKINGS_KEPT_S: f64 = 40.0 * 86_400.0;
 
 pub fn routes() -> ApiRouter<Arc<Household>> {
     ApiRouter::new()
@@ -45,42 +45,43 @@ fn listed_from_s(turn: &mut Turn<Handset>, own: MemberId) -> f64 {
     }
     let lost = turn.node.day_book(own, turn.now).and_then(|book| book.whole_from);
     let has_archived = turn.node.held_takings().len() >= TAKINGS_ALWAYS_KEPT;
-    let archived_s = has_archived.then(|| turn.now.as_secs_f64() - TAKINGS_KEPT_S);
-    lost.map(|date| reading_s(turn, date))
+    let archived_s =
+        has_archived.then(|| turn.now.max(turn.node.date(turn.now)).as_secs_f64() - TAKINGS_KEPT_S);
+    lost.map(|date| dating::unless_near(reading_s(turn, date), date).unwrap_or(reading_s(turn, date)))
         .into_iter()
         .chain(archived_s)
         .reduce(f64::max)
         .unwrap_or(f64::INFINITY)
 }
 
-/// `made` has the dates of the takings that came late.
-fn balances(turn: &mut Turn<Handset>, own: MemberId, made: &BTreeMap<(MemberId, u32), f64>) -> Balances {
-    let takings = turn.node.held_takings().into_iter().map(|held| &held.taking).filter(|it| it.payee == own);
-    let ins = takings.map(|it| Movement {
-        at_s: made.get(&(it.payer, it.seq)).copied().unwrap_or(it.received_at.as_secs_f64()),
-        // A taking that the witnesses have reissued bears the earliest stamp of its day.
-        latest_s: made
-            .get(&(it.payer, it.seq))
-            .map(|made_s| (made_s + DAY_S).min(it.received_at.as_secs_f64())),
+fn balances(turn: &mut Turn<Handset>, own: MemberId) -> Balances {
+    let takings = turn.node.held_takings().into_iter().filter(|held| held.taking.payee == own);
+    let ins = takings.map(|held @ Held { taking: it, .. }| Movement {
+        at_s: dating::of_taking(held).unwrap_or(it.received_at.as_secs_f64()),
+        latest_s: dating::latest_s(held),
         place: Place::Taking(it.payer, it.seq),
         amount: it.amount.into(),
     });
     let outs = payments_of(turn.node, own).into_iter().filter(is_spent).map(|it| Movement {
-        at_s: it.keyed_at.as_secs_f64(),
+        at_s: dating::of_payment(&it).unwrap_or(it.keyed_at.as_secs_f64()),
         latest_s: None,
         place: Place::Paid(Source::Request(it.request)),
         amount: -i128::from(it.purchase.amount),
     });
     let past = past_lines(turn, own).into_iter();
     let past = past.map(|(_, source, it)| Movement {
-        at_s: it.at_s,
+        at_s: it.dated_s(),
         latest_s: None,
         place: Place::Paid(source),
         amount: it.amount,
     });
     let closures = closure_lines(turn, own).into_iter();
-    let closures =
-        closures.map(|(_, place, it)| Movement { at_s: it.at_s, latest_s: None, place, amount: it.amount });
+    let closures = closures.map(|(_, place, it)| Movement {
+        at_s: it.dated_s(),
+        latest_s: None,
+        place,
+        amount: it.amount,
+    });
     let movements = Vec::from_iter(past.chain(outs).chain(ins).chain(closures));
     let (founded_with, now) =
         (turn.node.charter().founding_balance(own), turn.node.balance(own).unwrap_or_default());
@@ -93,9 +94,11 @@ fn closure_lines(turn: &Turn<Handset>, own: MemberId) -> Vec<(MemberId, Place, L
     let line = |(place, (date_s, closure)): (usize, (u32, &Closure))| {
         let (_, amount) = closure.postings().into_iter().find(|it| it.0 == own)?;
         let with = if closure.heir == own { closure.member } else { closure.heir };
+        let date = Time::from_secs(date_s.into());
+        let at_s = reading_s(turn, date);
         let line = Line {
-            at_s: reading_s(turn, Time::from_secs(date_s.into())),
-            made_s: None,
+            at_s,
+            made_s: dating::unless_near(at_s, date),
             stamped_s: None,
             local_time: None,
             balance: None,
@@ -121,12 +124,13 @@ fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<(MemberId, Source, 
     let (charter, today) = (turn.node.charter(), turn.node.date(turn.now));
     let line = |(order, date): (Order, Time)| {
         let (payee, amount) = order.payment().filter(|_| order.is_listed(charter))?;
+        let at_s = (turn.now - today.since(date)).as_secs_f64();
         let line = Line {
             server: None,
             local_time: None,
             balance: None,
-            at_s: (turn.now - today.since(date)).as_secs_f64(),
-            made_s: None,
+            at_s,
+            made_s: dating::unless_near(at_s, date.min(today)),
             stamped_s: None,
             with: charter.member(payee).name.to_owned(),
             amount: -i128::from(amount),
@@ -166,8 +170,8 @@ fn draw_up(
     let (tills_span_s, span_s) = if is_tills && !listing.today { (span_s, None) } else { (None, span_s) };
     let period =
         is_tills.then(|| Period::new(turn, own, listing, tills_span_s.as_ref(), false)).transpose()?;
-    let (dates, made) = (listing.dates()?, times_made(turn, own)?);
-    let balances = (!is_tills).then(|| balances(turn, own, &made));
+    let dates = listing.dates()?;
+    let balances = (!is_tills).then(|| balances(turn, own));
     let balance_after = |place| balances.as_ref()?.after(place);
     let refunds = BTreeMap::from_iter(turn.node.given_back(own).into_iter().map(|it| (it.source, it)));
     let (charter, mut takings) = (turn.node.charter(), turn.node.held_takings());
@@ -197,27 +201,33 @@ fn draw_up(
         let paid = paid.filter(|it| it.for_sale.is_some_and(|sale| sale.0 == number));
         of_sale.extend(paid.map(|it| (it.taking.payer, Some(it.taking.seq))));
     }
-    let mut is_wanted = |with, seq, at_s: f64| {
-        span_s.as_ref().is_none_or(|span_s| span_s.contains(&at_s))
+    // A date has the lines that bear it. `since_s` goes by arrival, so that whoever follows by it misses none.
+    let is_by_date = listing.date.is_some() || !dates.is_whole();
+    let mut is_wanted = |with, seq, at_s: f64, made_s: Option<f64>| {
+        span_s.as_ref().is_none_or(|span_s| span_s.contains(&made_s.filter(|_| is_by_date).unwrap_or(at_s)))
             && (finds(with) || of_sale.contains(&(with, seq)))
     };
     let refunded_by = |source| refunds.get(&source).map(|it| it.entry.seq);
-    // A date has the lines that bear it. `since_s` goes by arrival, so that whoever follows by it misses none.
-    let made = if listing.date.is_some() || !dates.is_whole() { made } else { BTreeMap::new() };
-    takings.retain(|Held { taking: it, .. }| {
-        let at_s = made.get(&(it.payer, it.seq)).copied().unwrap_or(it.received_at.as_secs_f64());
-        is_wanted(it.payer, Some(it.seq), at_s)
+    takings.retain(|held @ Held { taking: it, .. }| {
+        is_wanted(it.payer, Some(it.seq), it.received_at.as_secs_f64(), dating::of_taking(held))
     });
     payments.retain(|it| {
-        is_wanted(it.purchase.payee, refunded_by(Source::Request(it.request)), it.keyed_at.as_secs_f64())
+        let seq = refunded_by(Source::Request(it.request));
+        is_wanted(it.purchase.payee, seq, it.keyed_at.as_secs_f64(), dating::of_payment(it))
     });
-    past.retain(|(with, source, line)| is_wanted(*with, refunded_by(*source), line.at_s));
+    past.retain(|(with, source, line)| is_wanted(*with, refunded_by(*source), line.at_s, line.made_s));
     let mut closures = closure_lines(turn, own);
-    closures.retain(|(with, _, line)| !is_tills && is_wanted(*with, None, line.at_s));
+    closures.retain(|(with, _, line)| !is_tills && is_wanted(*with, None, line.at_s, line.made_s));
+    let made =
+        takings.iter().filter_map(|it| Some(((it.taking.payer, it.taking.seq), dating::of_taking(it)?)));
+    let made = BTreeMap::from_iter(made);
     let inherited: i128 = closures.iter().map(|(.., line)| line.amount).sum();
     let mut count = takings.len() + payments.len() + past.len() + closures.len();
     // Notes take long to work out, so a line that cannot be listed is not made.
-    let limit = listing.limit.filter(|_| listing.find.is_empty() && made.is_empty()).unwrap_or(usize::MAX);
+    let limit = listing
+        .limit
+        .filter(|_| listing.find.is_empty() && (made.is_empty() || !is_by_date))
+        .unwrap_or(usize::MAX);
 
     let newest =
         BTreeSet::from_iter(takings.iter().rev().take(limit).map(|it| (it.taking.payer, it.taking.seq)));
@@ -230,7 +240,10 @@ fn draw_up(
         at_s: paid.taking.received_at.as_secs_f64(),
         local_time: None,
         balance: balance_after(Place::Taking(paid.taking.payer, paid.taking.seq)),
-        made_s: made_s(turn.node, paid),
+        made_s: match is_tills {
+            true => made_s(turn.node, paid),
+            false => made.get(&(paid.taking.payer, paid.taking.seq)).copied(),
+        },
         stamped_s: stamped_s(turn.node, paid),
         with: name(paid.taking.payer),
         amount: paid.taking.amount.into(),
@@ -265,7 +278,7 @@ fn draw_up(
         at_s: payment.keyed_at.as_secs_f64(),
         local_time: None,
         balance: None,
-        made_s: None,
+        made_s: dating::of_payment(&payment),
         stamped_s: None,
         with: name(payment.purchase.payee),
         amount: if payment.is_sum_known { -i128::from(payment.purchase.amount) } else { 0 },
@@ -287,7 +300,7 @@ fn draw_up(
         let later = lines.iter().take_while(|it| it.at_s > line.at_s).count();
         lines.insert(later, Line { balance: balance_after(place), ..line });
     }
-    if !made.is_empty() && !dates.is_whole() {
+    if !dates.is_whole() && lines.iter().any(|it| it.made_s.is_some()) {
         lines.sort_by(|one, other| other.dated_s().total_cmp(&one.dated_s()));
     }
     if !listing.find.is_empty() {

@@ -276,17 +276,3 @@ async fn set_zone(caller: Caller, form: Result<Json<Zone>, JsonRejection>) -> Re
     };
     caller.handle.ask(keep).await?
 }
-
-/// When each of the member's takings that reached the handset late was made, as the statement shows it.
-pub(super) fn times_made(
-    turn: &Turn<Handset>,
-    own: MemberId,
-) -> Result<BTreeMap<(MemberId, u32), f64>, Problem> {
-    if !turn.node.held_takings().iter().any(|held| held.is_recovered) {
-        return Ok(BTreeMap::new());
-    }
-    let late = load_till(turn, own, |held| held.is_recovered)?.paid.into_iter();
-    Ok(late
-        .filter_map(|it| Some(((it.taking.payer, it.taking.seq), forms::made_s(turn.node, &it)?)))
-        .collect())
-}

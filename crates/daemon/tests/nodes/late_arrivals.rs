@@ -33,3 +33,36 @@ async fn a_late_taking_has_the_time_on_its_certificate_and_a_prompt_one_has_none
     assert_eq!(lead_s(Duration::from_secs(3 * 3600)).await, [Some(10_800.0); 2]);
     assert_eq!(lead_s(Duration::from_secs(600)).await, [None; 2]);
 }
+
+/// The date that the statement gives a taking after this edit, if it is among that date's lines and sums.
+async fn date_after(edit: impl Fn(&mut Held)) -> String {
+    let valley = unpack("15");
+    let (payee, mut writes) = (folder(&valley, "payee"), Writes::default());
+    let store = Store::open(&payee.database()).unwrap();
+    for (key, mut held) in TAKINGS.load::<Vec<_>>(&store.disk().unwrap()).unwrap() {
+        edit(&mut held);
+        TAKINGS.put(&mut writes, &key, &held);
+    }
+    store.keep(&writes).unwrap();
+    drop(store);
+    let bruno = start(payee, run_handset).await;
+    let whole = get(&bruno, "/v1/statement").await;
+    let line = whole["lines"].as_array().unwrap().iter().find(|it| it["seq"].is_u64()).unwrap();
+    let date = &line["local_time"].as_str().unwrap()[..10];
+    let day = get(&bruno, &format!("/v1/statement?first_day={date}&last_day={date}")).await;
+    assert!(day["lines"].as_array().unwrap().contains(line), "{day}");
+    assert!(day["summary"]["paid_in"].as_i64() >= line["amount"].as_i64(), "{day}");
+    date.into()
+}
+
+#[tokio::test]
+async fn a_taking_stays_in_its_month_though_the_clock_was_wrong_or_it_was_fetched_again_later() {
+    const YEARS: Duration = Duration::from_secs(9000 * 86_400);
+    let date = date_after(|_| ()).await;
+    assert_eq!(date_after(|held| held.taking.received_at += YEARS).await, date);
+    let fetched_again = |held: &mut Held| {
+        held.taking.received_at += YEARS;
+        (held.received_on, held.is_recovered) = (held.received_on + YEARS, true);
+    };
+    assert_eq!(date_after(fetched_again).await, date);
+}
