@@ -20,6 +20,8 @@ The amendment bears the desk's date, and an audit counts it only if it is earlie
 `Relocate` changes only a handset's home. A frame says "at home" in one bit, so a sender who has missed the move still reaches the new home by relays that have not. The ward stays, since an account's witnesses are fixed.
 
 Moving one member to another household was not built. A text names its ends by their places in their households, and the old handset would go on acknowledging texts for a sender who had missed the change.
+It was weighed again for 0.6.0, and left. A member's handset is also where their certificates and receipts are sent, and whose key a relay takes for a frame. So each of the post, the payments and the mesh would need a rule for
+a node on either side of the change, and the swarm a mode to test those. Joining afresh and paying the balance across is safe today, and costs the member their name, texts and standing orders.
 
 ## Borrowing
 

@@ -68,3 +68,14 @@ None crashed a command or gave a wrong sum.
 The pages fetched the whole inbox at each notice. A counter of changes would have to outlive restarts and restores, which renumber the inbox.
 The cursor is instead the length and hash of the list's settled beginning, so the node keeps no state, and a stale copy always gets the whole list.
 The node still walks the whole list for each request. [long-history.md](long-history.md) has what that costs.
+
+## Variants of every file that users bring
+
+773 variants of 15 samples were tried for 0.6.0: members, places, Komunitin's two files, wages, limits, a workbook, a survey, a language sample and four kinds of settings. No sum was misread, and nothing crashed.
+
+| found | done |
+|---|---|
+| A no-break space stayed in a name, which then could not be typed | It becomes a space |
+| Full-width digits were refused, and so Arabic ones, though the pages take both | They are read, with the same wariness of a comma |
+| An error that quoted a cell passed its escape codes to the terminal | They become spaces |
+| `1.5E+03` is refused | Left, since a spreadsheet that shows a sum so may have dropped digits |

@@ -53,6 +53,13 @@ The model has a second search, in which the date goes back once and each life ha
 
 A statement's balances could be worked forward from the founding, or back from today. A recovered handset lacks old lines, and a stall archives its takings after 40 days. Forward, every later balance would then be wrong. Backward, only the old ones are, and those are withheld.
 
+The outside check then found lines in another month than the steward's report had them, with every sum right.
+
+| cause | now |
+|---|---|
+| The statement took a recovered taking's date from the till, which gives none if the payment is for one of its sales | It has a rule of its own, in `statement/dating.rs`: any recovered taking bears its certificate's time |
+| Lines were dated by the handset's clock, so one start with a wrong clock misplaced them for good | The relays' date was already stored beside each. It is used where the two differ by over two minutes. Always using it would have moved every released `at_s` |
+
 ## Airtime
 
 No frame or order has a new field. An instalment or a sheet's line is an ordinary payment whose order bears its id, in up to 44 more bits. Statements, reports and the list of dues use no airtime.
