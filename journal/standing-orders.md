@@ -58,7 +58,7 @@ The outside check then found lines in another month than the steward's report ha
 | cause | now |
 |---|---|
 | The statement took a recovered taking's date from the till, which gives none if the payment is for one of its sales | It has a rule of its own, in `statement/dating.rs`: any recovered taking bears its certificate's time |
-| Lines were dated by the handset's clock, so one start with a wrong clock misplaced them for good | The relays' date was already stored beside each. It is used where the two differ by over two minutes. Always using it would have moved every released `at_s` |
+| Lines were dated by the handset's clock, so one start with a wrong clock misplaced them for good | The relays' date was already stored beside each. It is used where the two differ by over an hour, unless it has itself gone back. Two minutes was too few: in a kept exchange, a payment that was keyed in with no date got one only 15 minutes later |
 
 ## Airtime
 

@@ -54,16 +54,17 @@ fn listed_from_s(turn: &mut Turn<Handset>, own: MemberId) -> f64 {
         .unwrap_or(f64::INFINITY)
 }
 
-fn balances(turn: &mut Turn<Handset>, own: MemberId) -> Balances {
+/// `made` has the times of the lines that bear another than their own.
+fn balances(turn: &mut Turn<Handset>, own: MemberId, made: &BTreeMap<Place, f64>) -> Balances {
     let takings = turn.node.held_takings().into_iter().filter(|held| held.taking.payee == own);
     let ins = takings.map(|held @ Held { taking: it, .. }| Movement {
-        at_s: dating::of_taking(held).unwrap_or(it.received_at.as_secs_f64()),
+        at_s: it.received_at.as_secs_f64(),
         latest_s: dating::latest_s(held),
         place: Place::Taking(it.payer, it.seq),
         amount: it.amount.into(),
     });
     let outs = payments_of(turn.node, own).into_iter().filter(is_spent).map(|it| Movement {
-        at_s: dating::of_payment(&it).unwrap_or(it.keyed_at.as_secs_f64()),
+        at_s: it.keyed_at.as_secs_f64(),
         latest_s: None,
         place: Place::Paid(Source::Request(it.request)),
         amount: -i128::from(it.purchase.amount),
@@ -82,7 +83,8 @@ fn balances(turn: &mut Turn<Handset>, own: MemberId) -> Balances {
         place,
         amount: it.amount,
     });
-    let movements = Vec::from_iter(past.chain(outs).chain(ins).chain(closures));
+    let dated = |it: Movement| Movement { at_s: made.get(&it.place).copied().unwrap_or(it.at_s), ..it };
+    let movements = Vec::from_iter(past.chain(outs).chain(ins).chain(closures).map(dated));
     let (founded_with, now) =
         (turn.node.charter().founding_balance(own), turn.node.balance(own).unwrap_or_default());
     Balances::new(founded_with, movements, now, || listed_from_s(turn, own))
@@ -171,7 +173,14 @@ fn draw_up(
     let period =
         is_tills.then(|| Period::new(turn, own, listing, tills_span_s.as_ref(), false)).transpose()?;
     let dates = listing.dates()?;
-    let balances = (!is_tills).then(|| balances(turn, own));
+    let made = {
+        let takings =
+            Vec::from_iter(turn.node.held_takings().into_iter().filter(|it| it.taking.payee == own));
+        dating::of(&takings, &payments_of(turn.node, own))
+    };
+    let taking_made_s = |it: &Taking| made.get(&Place::Taking(it.payer, it.seq)).copied();
+    let payment_made_s = |it: &Payment| made.get(&Place::Paid(Source::Request(it.request))).copied();
+    let balances = (!is_tills).then(|| balances(turn, own, &made));
     let balance_after = |place| balances.as_ref()?.after(place);
     let refunds = BTreeMap::from_iter(turn.node.given_back(own).into_iter().map(|it| (it.source, it)));
     let (charter, mut takings) = (turn.node.charter(), turn.node.held_takings());
@@ -208,19 +217,16 @@ fn draw_up(
             && (finds(with) || of_sale.contains(&(with, seq)))
     };
     let refunded_by = |source| refunds.get(&source).map(|it| it.entry.seq);
-    takings.retain(|held @ Held { taking: it, .. }| {
-        is_wanted(it.payer, Some(it.seq), it.received_at.as_secs_f64(), dating::of_taking(held))
+    takings.retain(|Held { taking: it, .. }| {
+        is_wanted(it.payer, Some(it.seq), it.received_at.as_secs_f64(), taking_made_s(it))
     });
     payments.retain(|it| {
         let seq = refunded_by(Source::Request(it.request));
-        is_wanted(it.purchase.payee, seq, it.keyed_at.as_secs_f64(), dating::of_payment(it))
+        is_wanted(it.purchase.payee, seq, it.keyed_at.as_secs_f64(), payment_made_s(it))
     });
     past.retain(|(with, source, line)| is_wanted(*with, refunded_by(*source), line.at_s, line.made_s));
     let mut closures = closure_lines(turn, own);
     closures.retain(|(with, _, line)| !is_tills && is_wanted(*with, None, line.at_s, line.made_s));
-    let made =
-        takings.iter().filter_map(|it| Some(((it.taking.payer, it.taking.seq), dating::of_taking(it)?)));
-    let made = BTreeMap::from_iter(made);
     let inherited: i128 = closures.iter().map(|(.., line)| line.amount).sum();
     let mut count = takings.len() + payments.len() + past.len() + closures.len();
     // Notes take long to work out, so a line that cannot be listed is not made.
@@ -242,7 +248,7 @@ fn draw_up(
         balance: balance_after(Place::Taking(paid.taking.payer, paid.taking.seq)),
         made_s: match is_tills {
             true => made_s(turn.node, paid),
-            false => made.get(&(paid.taking.payer, paid.taking.seq)).copied(),
+            false => taking_made_s(&paid.taking),
         },
         stamped_s: stamped_s(turn.node, paid),
         with: name(paid.taking.payer),
@@ -278,7 +284,7 @@ fn draw_up(
         at_s: payment.keyed_at.as_secs_f64(),
         local_time: None,
         balance: None,
-        made_s: dating::of_payment(&payment),
+        made_s: payment_made_s(&payment),
         stamped_s: None,
         with: name(payment.purchase.payee),
         amount: if payment.is_sum_known { -i128::from(payment.purchase.amount) } else { 0 },
