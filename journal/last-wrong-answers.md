@@ -24,6 +24,7 @@ Both wards waited as [the manual](../docs/relay-setup.md#a-ward-that-waits) says
 | seed | the ward | why nobody vouched | now |
 |---|---|---|---|
 | 920954 | One seat dead, and one put back to a backup. That one met a vote of its own, and so knew that it had lost its memory | Keepers stay away if six relays have kept their records, and they counted that one | They go by the relay's own word |
-| 920309 | Two seats dead. One keeper's word made a third seat awake, so the rest stayed away | 25 minutes later that relay restarted, at the end of a prank with its clock, and the last two had yet to wake | They come again a minute after a relay's last restart |
+| 920309 | Two seats dead. One keeper's word made a third seat awake, so the rest stayed away | 25 minutes later that relay restarted, at the end of a prank with its clock, and the last two had yet to wake | They come again half an hour after the last fault, when a relay's status asks for them |
 
+That second visit also serves a relay that finds only after the first that it was put back, as in 930205 and 930909 with stand-in signatures at `f7c9018e`.
 They still vouch only where fewer than three seats are awake and fewer than six have their records.

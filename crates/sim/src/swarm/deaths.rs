@@ -53,7 +53,8 @@ pub fn add(draft: &mut Draft, has_old_copies: bool, dice: &mut Dice) -> usize {
 }
 
 /// A minute after the storm, if two seats have died or lost their disks, keepers stand by to vouch for the others.
-/// A prank can restart a relay later still, which ends their word, so they come again a minute after that.
+/// A relay can restart later still, or find only later that it was put back. So they come again half an hour after the last
+/// fault, which is when a relay's status asks for them.
 pub fn send_keepers(scenario: &Scenario, dead: usize, coin_at: Time, mischief: &mut Mischief) {
     let forgetful = BTreeSet::from_iter(scenario.events.iter().filter_map(|event| match event.action {
         Action::Wipe(node) | Action::Restore(node) if scenario.is_relay(node) => Some(node),
@@ -65,10 +66,10 @@ pub fn send_keepers(scenario: &Scenario, dead: usize, coin_at: Time, mischief: &
     let peace = coin_at - Duration::from_secs(CATCH_UP_S as u64);
     let restarts =
         mischief.pranks.iter().filter(|&&(_, node, it)| it == Prank::Reboot && scenario.is_relay(node));
-    let last_restart = restarts.map(|&(at, ..)| at).filter(|&at| at > peace).max();
-    let relays = || scenario.node_ids().filter(|node| scenario.is_relay(*node) && !forgetful.contains(node));
-    for at in [peace].into_iter().chain(last_restart) {
-        mischief.pranks.extend(relays().map(|relay| (at + Duration::from_secs(60), relay, Prank::Vouch)));
+    let last_fault = restarts.map(|&(at, ..)| at).fold(peace, Time::max);
+    for at in [peace + Duration::from_secs(60), last_fault + Duration::from_secs(1800)] {
+        let relays = scenario.node_ids().filter(|node| scenario.is_relay(*node) && !forgetful.contains(node));
+        mischief.pranks.extend(relays.map(|relay| (at, relay, Prank::Vouch)));
     }
     mischief.pranks.sort_by_key(|&(at, ..)| at);
 }
