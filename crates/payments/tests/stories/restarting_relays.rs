@@ -269,7 +269,7 @@ fn a_tour_goes_on_without_a_seat_that_is_down_though_nobody_says_so() {
 }
 
 #[test]
-fn a_tour_goes_on_when_a_seat_that_cannot_get_the_batch_hands_it_back() {
+fn a_tour_goes_on_without_a_seat_that_cannot_get_the_batch() {
     let mut exchange = Exchange::new();
     let [first, _, _, deaf, ..] = exchange.witnesses(ANN);
     [ANN, BEN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
@@ -280,7 +280,8 @@ fn a_tour_goes_on_when_a_seat_that_cannot_get_the_batch_hands_it_back() {
         _ => to == deaf,
     });
     exchange.wait_s(300);
-    assert!(exchange.said.iter().any(|(from, _, it)| *from == deaf && matches!(it, Message::Tour { .. })));
+    assert!(exchange.said.iter().any(|(_, to, it)| *to == deaf && matches!(it, Message::Tour { .. })));
+    assert!(exchange.said.iter().any(|(from, _, it)| *from == deaf && matches!(it, Message::Want { .. })));
     assert_eq!(certificates(&exchange.disks[&first]).unwrap().len(), 1);
 }
 

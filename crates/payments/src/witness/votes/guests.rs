@@ -28,6 +28,8 @@ const DRY_FOLLOW: Duration = Duration::from_secs(50);
 /// without that seat after this long, and longer in a dry ward.
 const ENTRUSTED_WAIT: Duration = Duration::from_secs(25);
 const DRY_ENTRUSTED_WAIT: Duration = Duration::from_secs(400);
+/// How long both ends of such a step wait for the batch to follow it. Any other seat would need the batch brought again.
+const BATCH_WAIT: Duration = Duration::from_secs(60);
 const GUESTS_MAX: usize = 32;
 
 #[derive(Default)]
@@ -77,6 +79,10 @@ impl Guest {
         let after = self.step.takers.len().saturating_sub(self.place as usize + 1) as u32;
         let echo = if self.step.is_being_called { ECHO_WAIT } else { Duration::ZERO };
         self.wait_for(Wait::Others, now + SLOT * after + ASK_SLOT * self.place + echo);
+    }
+
+    pub fn await_batch(&mut self, now: Time) {
+        self.wait_for(Wait::Batch, now + if self.step.takers.is_empty() { BATCH_WAIT } else { HOLD * 2 });
     }
 
     pub fn wait_for(&mut self, wait: Wait, until: Time) {
@@ -136,6 +142,9 @@ impl Guests {
         for (_, due) in self.unanswered.values_mut().filter(|(step, _)| step.takers.contains(&peer)) {
             *due = (*due).max(now + HOLD + FOLLOW);
         }
+        for (.., due) in self.entrusted.values_mut().filter(|(_, to, _)| *to == peer) {
+            *due = (*due).max(now + BATCH_WAIT);
+        }
         let is_held = |guest: &&mut Guest| guest.step.takers.contains(&peer) && guest.wait != Wait::Records;
         for guest in self.named.values_mut().filter(is_held) {
             guest.due = guest.due.max(now + HOLD + SLOT * (1 + guest.place));
@@ -152,8 +161,12 @@ impl Guests {
         self.unanswered.insert(step.batch, (step, now + wait));
     }
 
-    pub fn entrust(&mut self, now: Time, step: Step, to: Seat) {
-        let wait = if step.spare.at_least() < DRY_SPARE { DRY_ENTRUSTED_WAIT } else { ENTRUSTED_WAIT };
+    pub fn entrust(&mut self, now: Time, step: Step, to: Seat, is_ward_dry: bool) {
+        let wait = if is_ward_dry || step.spare.at_least() < DRY_SPARE {
+            DRY_ENTRUSTED_WAIT
+        } else {
+            ENTRUSTED_WAIT
+        };
         if self.entrusted.len() < GUESTS_MAX {
             self.entrusted.insert(step.batch, (step, to, now + wait));
         }

@@ -48,6 +48,8 @@ struct Rumour {
     fruitless: Option<Tally>,
     /// The peers that were heard to have a hand in its tour.
     involved: Seats,
+    /// Whether the collection of its votes has begun.
+    has_begun: bool,
     called_at: Option<Time>,
     was_sent_back: bool,
     ask_at: Option<Time>,
@@ -94,6 +96,12 @@ impl Hearsay {
         })
     }
 
+    /// Whether some collection has not ended, and may still be waiting for a dry seat's airtime.
+    pub fn is_any_under_way(&self, now: Time) -> bool {
+        let has_ended = |it: &Rumour| it.sealed.is_some() || it.fruitless.is_some() || it.tally.is_some();
+        self.rumours.values().any(|it| it.has_begun && !has_ended(it) && now.since(it.at) < DRY_PATIENCE)
+    }
+
     /// The peers that are known to hold the batch.
     pub fn holders(&self, batch: Reference) -> Seats {
         self.rumours.get(&batch).map_or(Seats::default(), |it| it.involved)
@@ -129,6 +137,7 @@ impl Hearsay {
     /// A tour is under way, so there will be a seal to learn of.
     pub fn note_tour(&mut self, turn: &mut Turn, batch: Reference, involved: Seats) {
         let rumour = self.rumour(turn.now, batch);
+        rumour.has_begun = true;
         // A new tour may fare better than the last.
         rumour.fruitless.take_if(|_| turn.now.since(rumour.at) > PATIENCE.first);
         (rumour.at, rumour.involved) = (turn.now, rumour.involved.iter().chain(involved.iter()).collect());

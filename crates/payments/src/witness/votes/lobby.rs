@@ -1,6 +1,7 @@
 //! Where batches wait for the ward to have airtime. Among dry witnesses a vote collection costs several times as much, since
-//! no step is followed in time and each is sent again. Every step says how much its voters have, so a seat begins
-//! the next only once they should have earned enough. A market's batches pass: their aggregators are paced by the same figure.
+//! no step is followed in time and each is sent again. So a dry ward has one under way at a time. Every step says how
+//! much its voters have, and a seat begins the next only once they should have earned enough. A market's batches have
+//! had that rest, since their aggregators are paced by the same figure.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -87,7 +88,11 @@ impl Votes {
             return Vec::new();
         }
         self.lobby.look_at = turn.after_about(LOOK);
-        if turn.is_dry() || self.lobby.awaits_quorum(turn, me) {
+        let is_short = me.is_ward_dry(turn) || turn.carrier.reserve() < SPARE_MIN;
+        if turn.is_dry()
+            || is_short && self.hearsay.is_any_under_way(turn.now)
+            || self.lobby.awaits_quorum(turn, me)
+        {
             return Vec::new();
         }
         let rank = |(batch, came): (&Reference, &Time)| {

@@ -226,7 +226,7 @@ impl Votes {
 
     fn entrust_step(&mut self, turn: &mut Turn, me: &Replica, peer: Seat, step: Step) {
         send_step(turn, me, me.address_of(peer), step.clone());
-        self.guests.entrust(turn.now, step, peer);
+        self.guests.entrust(turn.now, step, peer, me.is_ward_dry(turn));
     }
 
     /// Votes and sends a tour on, once this seat has all that it needs or can get.
@@ -257,8 +257,6 @@ impl Votes {
             events.push(Event::Gap);
         }
         let Guest { from, mut step, .. } = guest;
-        // By a seat that could not get the batch. It gains no vote here, and must go on all the same.
-        let is_handed_back = step.trip.visited.contains(me.seat) && step.takers.is_empty();
         let cast =
             me.core.vote(&mut turn.context(), submission.as_ref(), &mut step.prevotes, &mut step.tally);
         if cast.is_new_tally {
@@ -277,7 +275,7 @@ impl Votes {
             step.spare = step.spare.min(Spare::of(turn.carrier.reserve()));
         }
         self.note_spare(turn, &step);
-        if self.laps.is_ahead(turn.now, batch, step.trip, step.progress()) || is_handed_back {
+        if self.laps.is_ahead(turn.now, batch, step.trip, step.progress()) {
             events.extend(self.pass_tour(turn, me, step));
         }
         events
@@ -299,14 +297,9 @@ impl Votes {
             Wait::Others => {
                 let (batch, voters) = (guest.step.batch, guest.step.tally.votes.keys().copied().collect());
                 me.want_of(turn, from, Want::Batch(batch, self.gathering.held(batch)), voters);
-                guest.wait_for(Wait::Batch, turn.now + HOLD * 2);
+                guest.await_batch(turn.now);
             }
-            // Handed back, unless it was itself handed back to this seat.
-            _ if guest.has_others() || guest.step.trip.visited.contains(me.seat) => return,
-            _ => {
-                let step = Step { trip: guest.step.trip.past(me.seat), takers: Vec::new(), ..guest.step };
-                return send_step(turn, me, me.address_of(from), step);
-            }
+            _ => return,
         }
         self.guests.admit(guest);
     }
