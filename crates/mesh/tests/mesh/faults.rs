@@ -43,6 +43,27 @@ fn a_payment_for_a_dead_relay_is_handed_back_and_the_relay_is_found_again() {
     });
 }
 
+/// As when a ward's power comes back, and each peer answers the waking witness with several frames.
+#[test]
+fn a_relay_does_not_spend_its_savings_on_one_that_has_just_started_and_cannot_afford_to_ack() {
+    as_a_rule(|valley| {
+        valley.switch_off(1);
+        valley.run(900);
+        valley.switch_on(1);
+        valley.send(1, address(0), Payment, &[9; 75]);
+        while !valley.has(0, &[9; 75]) {
+            valley.run(1);
+        }
+        let (before, answers) = (valley.frames.len(), 0..8);
+        answers.clone().for_each(|answer| valley.send(0, address(1), Payment, &[answer; 160]));
+        valley.run(600);
+        let sent =
+            valley.frames[before..].iter().filter(|(_, node, it)| *node < RELAYS && it.bytes.len() > 160);
+        valley.is_late = sent.count() > 2 * answers.len();
+        assert!(answers.into_iter().all(|answer| valley.has(1, &[answer; 160])));
+    });
+}
+
 #[test]
 fn word_of_a_dead_relay_reaches_those_that_never_named_it_and_so_does_word_that_it_is_back() {
     as_a_rule(|valley| {
