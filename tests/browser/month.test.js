@@ -1,7 +1,7 @@
 // A month's statement and the desk's report of it.
 
 import { readFileSync } from "node:fs";
-import { expect, follow, inspect, pays, saved, test } from "./valley.js";
+import { expect, follow, inspect, pays, restartWithClockBack, saved, test } from "./valley.js";
 
 const today = () => new Date().toLocaleDateString("sv");
 const month = () => today().slice(0, 7);
@@ -50,4 +50,14 @@ test("the desk's report has the month's turnover, its chart and its idle account
   expect(await valley.cli("Sam", ["steward", "report"])).toContain("a turnover of 39.00 in 3 payments");
   await follow(sam, "Ines");
   await expect(sam.getByLabel("Credit limit")).toBeVisible();
+});
+
+test("what is paid after the clock has gone back is listed first, under the relays' date", async ({ valley }) => {
+  await pays(valley, "Ada", "Bruno", "1");
+  await restartWithClockBack(valley, "Ada", 86_400);
+  await expect.poll(() => valley.cli("Ada", ["account"]).catch(() => "")).toContain("-1.00 (checked");
+  await pays(valley, "Ada", "Hugo", "2");
+  const { lines } = JSON.parse(await valley.cli("Ada", ["statement", "--json"]));
+  expect(lines.map((line) => [line.with, line.balance])).toEqual([["Hugo", -300], ["Bruno", -100]]);
+  expect(lines[0].made_s).toBeGreaterThan(lines[1].at_s);
 });

@@ -46,7 +46,7 @@ test("a sheet is previewed, a bad one pays nobody, and a good one pays each line
   await press(ada, "Pay 15.50");
   await expect(ada.getByText("They are on their way")).toBeVisible();
   await expect(paySheet("Name,Amount,Note\nBruno,11,Hedging\n")).rejects.toThrow("a sheet of this name had 10.50");
-  expect(await paySheet("Name,Amount,Note\nBruno,10.50,Hedging\nEdith,1,\n")).toContain("1 payments of 1.00 in all");
+  expect(await paySheet("Name,Amount,Note\nBruno,10.50,Hedging\nEdith,1,\n")).toContain("1 payment of 1.00 in all");
   await expect.poll(async () => (await read(valley, "Ada", "payments")).map(({ state }) => state)).toEqual(Array(3).fill("completed"));
   expect(await Promise.all(["Bruno", "Hugo", "Edith"].map((name) => taken(valley, name)))).toEqual([[1050], [500], [100]]);
 
@@ -55,6 +55,15 @@ test("a sheet is previewed, a bad one pays nobody, and a good one pays each line
   await expect(paySheet("Name,Amount,Note\nBruno,11,Hedging\n")).rejects.toThrow("a sheet of this name had 10.50");
   writeFileSync(file, "Name,Amount,Note\nBruno,10.50,hedging\nEdith,1,\n");
   expect(await read(valley, "Ada", "pay-sheet", file, "--name", "Wages, March", "--accept")).toMatchObject({ count: 0 });
+});
+
+test("a frozen member's sheet is refused for that, and not for their limit", async ({ valley }) => {
+  await valley.cli("Sam", ["steward", "freeze", "Sam"]);
+  await expect.poll(async () => (await valley.api("Sam", "/v1/account")).body.frozen).toBe(true);
+  const file = test.info().outputPath("wages.csv");
+  writeFileSync(file, "name,amount\nBruno,1\n");
+  const refusal = await valley.cli("Sam", ["pay-sheet", file, "--name", "Wages", "--accept"]).catch((failure) => failure);
+  expect(refusal.stderr).toContain("your key is frozen");
 });
 
 test("payments that a recovered handset is given again in another order are listed by their dates", async ({ valley }) => {

@@ -1,4 +1,4 @@
-import { cpSync, renameSync, rmSync } from "node:fs";
+import { cpSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { expect, inspect, press, test } from "./valley.js";
 
 test("a handset that has been replaced says so, and one button takes the account back", async ({ valley }) => {
@@ -24,6 +24,9 @@ test("a handset that has been replaced says so, and one button takes the account
   await expect(ada.getByText("This handset has been replaced")).toBeVisible();
   await expect(ada.getByText("Balance, out of date")).toBeVisible();
   await inspect(ada, "replaced");
+  const sheet = test.info().outputPath("wages.csv");
+  writeFileSync(sheet, "name,amount\nBruno,500\n");
+  await expect(valley.cli("Ada", ["pay-sheet", sheet, "--name", "Wages", "--accept"])).rejects.toThrow("Another handset has taken over");
   await press(ada, "Use this handset");
   await expect(ada.getByText("The witnesses confirmed it")).toBeVisible();
   await expect(ada.getByText("This handset has been replaced")).toBeHidden();

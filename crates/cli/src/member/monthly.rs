@@ -145,12 +145,13 @@ fn pay_sheet(sheet @ PaySheet { count, unused, notes, faults, .. }: &PaySheet, i
     };
     let unused = (!unused.is_empty()).then(|| format!("columns that are not used: {}", unused.join(", ")));
     let [total, room] = [sheet.total, sheet.room].map(money::show);
+    let s = if *count == 1 { "" } else { "s" };
     let outcome = faults.is_empty().then(|| match is_accepted {
         true => format!(
-            "{count} payments of {total} in all are on their way: `harrow payments` shows how they stand"
+            "{count} payment{s} of {total} in all, on the way: `harrow payments` shows how each stands"
         ),
         false => format!(
-            "it would make {count} payments of {total} in all, with {room} left to spend: add --accept to pay"
+            "it would make {count} payment{s} of {total} in all, with {room} left to spend: add --accept to pay"
         ),
     });
     let all =

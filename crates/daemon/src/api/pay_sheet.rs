@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use super::account::payments_of;
 use super::forms::State;
 use super::handset::retired_key;
+use super::tenure::check_holds;
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::money::show;
@@ -98,6 +99,7 @@ async fn pay(
     let (entries, import) = reading.await.map_err(anyhow::Error::from)?.map_err(Problem::unfit)?;
     // In one turn, so that all of it reaches the disk or none does.
     let ask = move |turn: Turn<Handset>| {
+        check_holds(turn.node, payer)?;
         let sheet = preview(&turn, payer, &entries, import);
         if accept {
             Import { faults: sheet.faults.clone(), ..Import::default() }.check().map_err(Problem::unfit)?;
@@ -191,7 +193,9 @@ fn preview(turn: &Turn<Handset>, payer: MemberId, entries: &[Entry], import: Imp
     }
     let new = lines.iter().filter(|it| it.earlier.is_none());
     let (count, total) = (new.clone().count(), new.map(|it| i128::from(it.amount)).sum());
-    if total > room {
+    if count > 0 && (charter.is_frozen(payer) || charter.membership(payer) != Membership::Staying) {
+        faults.push("your key is frozen, or you are leaving the exchange: ask the steward".into());
+    } else if total > room {
         faults.push(format!(
             "the lines come to {}, and {} is left to spend: pay less, or ask for a higher limit",
             show(total),

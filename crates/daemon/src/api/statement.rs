@@ -227,6 +227,9 @@ fn draw_up(
     past.retain(|(with, source, line)| is_wanted(*with, refunded_by(*source), line.at_s, line.made_s));
     let mut closures = closure_lines(turn, own);
     closures.retain(|(with, _, line)| !is_tills && is_wanted(*with, None, line.at_s, line.made_s));
+    // Otherwise what was paid since the clock went back would be listed last.
+    let was_clock_wrong = payments.iter().any(|it| payment_made_s(it).is_some())
+        || takings.iter().any(|it| !it.is_recovered && taking_made_s(&it.taking).is_some());
     let inherited: i128 = closures.iter().map(|(.., line)| line.amount).sum();
     let mut count = takings.len() + payments.len() + past.len() + closures.len();
     // Notes take long to work out, so a line that cannot be listed is not made.
@@ -306,7 +309,7 @@ fn draw_up(
         let later = lines.iter().take_while(|it| it.at_s > line.at_s).count();
         lines.insert(later, Line { balance: balance_after(place), ..line });
     }
-    if !dates.is_whole() && lines.iter().any(|it| it.made_s.is_some()) {
+    if !dates.is_whole() && lines.iter().any(|it| it.made_s.is_some()) || was_clock_wrong && !is_tills {
         lines.sort_by(|one, other| other.dated_s().total_cmp(&one.dated_s()));
     }
     if !listing.find.is_empty() {

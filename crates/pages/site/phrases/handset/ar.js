@@ -154,6 +154,7 @@ export default {
   "you are not a member yet: scan the steward's code first": "لست عضوًا بعد: امسح رمز المشرف أولًا",
   "you have made {0} calls in the last 24 hours, which is the limit: send a text instead": "أجريت {0} نداءات في آخر 24 ساعة، وهذا هو الحد: أرسل رسالة بدلًا من ذلك",
   "you have no wardens: choose some first": "لم تختر من يغيثك: اختر أحدًا أولًا",
+  "your key is frozen, or you are leaving the exchange: ask the steward": "مفتاحك مجمّد، أو أنت في طور مغادرة الشبكة: اسأل المشرف",
   "{0} had left and did not seal the backup, so their own texts and payments were left out.": "كان {0} قد غادر ولم يختم النسخة، فأُهملت رسائله ودفعاته.",
   "{0} has left the exchange, as far as this handset has heard: if they are back, try again in a few minutes": "غادر {0} الشبكة بحسب علم هذا الجهاز: إن كان قد عاد فأعد المحاولة خلال دقائق",
   "{0} is of another household, and needs another handset": "{0} من بيت آخر، ويحتاج إلى جهاز آخر",

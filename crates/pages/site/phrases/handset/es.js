@@ -154,6 +154,7 @@ export default {
   "you are not a member yet: scan the steward's code first": "aún no eres miembro: escanea primero el código de la administración",
   "you have made {0} calls in the last 24 hours, which is the limit: send a text instead": "has hecho {0} llamadas en las últimas 24 horas, que es el límite: envía un mensaje",
   "you have no wardens: choose some first": "no tienes contactos de auxilio: elige antes alguno",
+  "your key is frozen, or you are leaving the exchange: ask the steward": "tu clave está congelada, o estás dejando la red: pregunta a la administración",
   "{0} had left and did not seal the backup, so their own texts and payments were left out.": "{0} se había ido y no selló la copia, así que se han omitido sus mensajes y pagos.",
   "{0} has left the exchange, as far as this handset has heard: if they are back, try again in a few minutes": "{0} ha dejado la red, por lo que sabe este aparato: si ha vuelto, prueba otra vez en unos minutos",
   "{0} is of another household, and needs another handset": "{0} es de otro hogar, y necesita otro aparato",
