@@ -142,7 +142,7 @@ impl Handset {
         let (copy, is_in_slot) = (Held::new(now, piece), heard.tuning.channel != COMMON);
         let is_faint = heard.snr_db < heard.tuning.sf.snr_floor_db() + FAINT_MARGIN_DB;
         let (digest, is_for_us) = (copy.digest(), self.is_neighbour(copy.piece.to));
-        let helps = atlas.relay_at(speaker.site()).filter(|_| hop == Hop::Pocket || crate::probe::on('K') && matches!(speaker, Speaker::Relay { scarcity, .. } if scarcity.level() >= 9));
+        let helps = atlas.relay_at(speaker.site()).filter(|_| hop == Hop::Pocket);
         let chance_from = |site| atlas.chance(site, home.spot, Sf7);
         let is_tried = is_in_slot || speaker.site() == home.spot;
         // The survey may be wrong about the speaker's link. So its last try is passed on from any other spot that may reach the reader.
