@@ -1,11 +1,12 @@
 //! Links are measured, and the survey is only the first guess.
 
 use harrow_base::Start;
-use harrow_base::radio::SpreadingFactor::Sf10;
+use harrow_base::radio::Frame;
+use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf10};
 use harrow_charter::Urgency::{Payment, Text};
-use harrow_charter::{RelayId, SiteId};
+use harrow_charter::{RelayId, SiteId, Survey};
 use harrow_mesh::Role;
-use harrow_mesh::wire::{self, Advertisement, End};
+use harrow_mesh::wire::{self, Advertisement, End, Hop};
 
 use crate::valley::*;
 
@@ -225,4 +226,43 @@ fn a_keeper_whose_link_is_only_in_the_survey_always_leaves_the_last_hop_to_anoth
     };
     let prompt = (0..20).filter(is_prompt).count();
     assert!(prompt >= 19, "{prompt} of 20");
+}
+
+/// The frames with mail that a relay sends for 20 texts across the valley, once it has had five hours to measure its links.
+fn mail_frames_of(
+    relay: usize,
+    surveyed: Survey,
+    true_links: &Survey,
+    seed: u64,
+) -> Vec<(SpreadingFactor, Hop)> {
+    let valley = &mut Valley::with_links(atlas_of(BAND, surveyed, &HOMES), true_links, seed);
+    exchange(valley, 45);
+    let since = valley.frames.len();
+    assert_eq!(late_of(valley, 20), 0, "seed {seed}");
+    let hop_of = |(at, _, frame): &(_, _, Frame)| {
+        let pieces = wire::open(&valley.atlas, *at, &frame.bytes).ok()?.body.pieces;
+        pieces.iter().find(|(_, piece)| piece.is_mail()).map(|(hop, _)| (frame.tuning.sf, *hop))
+    };
+    valley.frames[since..].iter().filter(|(_, node, _)| *node == relay).filter_map(hop_of).collect()
+}
+
+/// By the survey, every other relay is uphill of it.
+#[test]
+fn a_relay_makes_no_last_hop_over_a_link_that_is_only_in_the_survey() {
+    let true_links = with_link(with_link(survey(), 4, 6, None), 5, 7, None);
+    for seed in 0..5 {
+        let frames =
+            mail_frames_of(5, with_link(true_links.clone(), 5, EAST.0, Some(6.0)), &true_links, seed);
+        assert!(frames.len() >= 20 && frames.iter().all(|&(_, hop)| hop != Hop::Pocket), "{frames:?}");
+    }
+}
+
+#[test]
+fn texts_go_round_a_link_that_the_survey_overrates_though_it_is_the_only_way_downhill() {
+    let row = with_link(with_link(survey(), 1, 3, None), 3, 5, None);
+    let surveyed = with_link(with_link(row.clone(), 2, 4, Some(6.0)), 3, 4, Some(-8.0));
+    for seed in 0..5 {
+        let frames = mail_frames_of(2, surveyed.clone(), &with_link(row.clone(), 2, 4, Some(-12.0)), seed);
+        assert!(frames.iter().filter(|&&(sf, _)| sf != Sf7).count() <= 5, "{frames:?}");
+    }
 }
