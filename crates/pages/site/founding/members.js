@@ -55,7 +55,7 @@ const hasSteward = ({ members, terms }) => members.some(({ name }) => name === t
 
 const row = ({ name, village, limit, balance, isSteward }) =>
   h("li", {}, h("a.row", { href: link("member", { name }) },
-    h("div.grow", {}, h("strong", {}, theirs(name)), h("small", {}, theirs(village), ` · limit ${money(limit)}`, balance !== 0 && ` · balance ${money(balance)}`)),
+    h("div.grow", {}, h("strong", {}, theirs(name)), h("small.wraps", {}, theirs(village), ` · limit ${money(limit)}`, balance !== 0 && ` · balance ${money(balance)}`)),
     isSteward && badge("quiet", "Steward")));
 
 export function members() {
