@@ -24,6 +24,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [claims.md](claims.md) | A handset claims a round once after each start, and votes take one phase | Yes |
 | [totals.md](totals.md) | Wards sign running totals, so a member's own ward checks a balance | Yes |
 | [fresh-checks.md](fresh-checks.md) | A balance is checked only by totals from after the start | Yes. The aim of two minutes is not met |
+| [starved-checks.md](starved-checks.md) | Word of a jam far off stops neither a seat's queued checks, nor any check if the jam is of texts | Yes |
 | [history.md](history.md) | A request's fate is looked up in its ward's archive | Yes |
 | [curbs.md](curbs.md) | A freeze reaches the witnesses ahead of the steward's log | Yes |
 | [ledger-core.md](ledger-core.md) | The safety rules hold the keys, in a crate with no transport | Yes |

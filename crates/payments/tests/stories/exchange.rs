@@ -134,6 +134,7 @@ struct Network {
     scarcity_at_home: f32,
     strain_at_home: f32,
     is_jammed: bool,
+    are_texts_jammed: bool,
     is_market_ebbing: bool,
     is_in_square: bool,
     is_market_day: bool,
@@ -161,6 +162,10 @@ impl Carrier for Network {
 
     fn is_market_ebbing(&self) -> bool {
         self.is_market_ebbing
+    }
+
+    fn are_texts_jammed(&self) -> bool {
+        self.are_texts_jammed
     }
 
     fn is_jammed(&self) -> bool {
@@ -241,6 +246,7 @@ pub struct Exchange {
     pub strain_at_home: f32,
     /// Whether every node has word of a jam somewhere.
     pub is_jammed: bool,
+    pub are_texts_jammed: bool,
     /// What members say at once when asked whether a held payment is still wanted. With `None` they say nothing.
     pub is_held_wanted: Option<bool>,
     /// The requests that were answered so, since [`Self::assert_asked_about`] last looked.
@@ -317,6 +323,7 @@ impl Exchange {
             scarcity_at_home: 0.0,
             strain_at_home: 0.0,
             is_jammed: false,
+            are_texts_jammed: false,
             is_held_wanted: None,
             are_payees_asked: true,
             is_market_ebbing: false,
@@ -466,6 +473,7 @@ impl Exchange {
                 scarcity_at_home: self.scarcity_at_home,
                 strain_at_home: self.strain_at_home,
                 is_jammed: self.is_jammed,
+                are_texts_jammed: self.are_texts_jammed,
                 is_market_ebbing: self.is_market_ebbing,
                 is_in_square: self.is_in_square,
                 is_market_day: self.is_market_day,

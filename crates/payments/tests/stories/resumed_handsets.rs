@@ -7,6 +7,7 @@ use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 
 use crate::exchange::*;
+use crate::restarting_handsets::first_disk;
 
 fn resume(exchange: &mut Exchange, member: MemberId) {
     exchange.resume_from(member, exchange.copy_disk(member));
@@ -159,4 +160,35 @@ fn a_backup_of_that_handset_knows_its_requests_by_their_orders() {
     assert_eq!(exchange.balance(ANN), -201);
     let outcomes = Vec::from_iter(exchange.payments(ANN).into_iter().map(|it| (it.request, it.outcome)));
     assert_eq!(outcomes, requests.map(|it| (it, Some(Completed))));
+}
+
+/// Their own questions can begin such word, which outlasts the backlog by most of an hour.
+#[test]
+fn checks_that_are_queued_at_a_seat_do_not_wait_for_a_jam_further_off() {
+    let mut exchange = Exchange::with_neighbours(150);
+    let members = exchange.charter.ward(exchange.charter.member(ANN).ward).members.to_vec();
+    members.iter().for_each(|&member| exchange.restart_from(handset(member), first_disk(member)));
+    exchange.wait_s(2 * 3600);
+    members.iter().for_each(|&member| resume(&mut exchange, member));
+    exchange.wait_s(3 * 3600);
+    for &member in &members {
+        exchange.with_wallet(member, |wallet, turn| wallet.note_balance_shown(turn, member));
+    }
+    let [before, after] = [60, 2400].map(|wait_s| {
+        exchange.wait_s(wait_s);
+        exchange.is_jammed = true;
+        members.iter().filter(|&&member| exchange.is_balance_checked(handset(member), member)).count()
+    });
+    // The few that must ask again do wait for the jam.
+    assert!(before < members.len() / 2 && after > members.len() * 9 / 10, "{before}, and then {after}");
+}
+
+#[test]
+fn a_check_waits_for_texts_only_where_they_are_queued() {
+    for (scarcity, balance) in [(0.6, Some(-1000)), (2.0, None)] {
+        let mut exchange = in_use();
+        resume(&mut exchange, ANN);
+        (exchange.are_texts_jammed, exchange.scarcity_at_home) = (true, scarcity);
+        assert_eq!(look_at_balance(&mut exchange, ANN), balance);
+    }
 }

@@ -158,9 +158,10 @@ impl AntiEntropy {
     }
 
     /// A question that needs later totals stays until a refresh has brought them, or the handset asks again.
+    /// One draft at a time can lengthen no queue by much, so word of a jam further off does not stop it.
     fn share_checks(&mut self, turn: &mut Turn, me: &mut Replica) {
         let (HeldChecks { queue, next_draft, .. }, mut checks) = (&mut self.held_checks, Checks::default());
-        let (seen_at, is_busy) = (turn.now + SHARED_TRIP, turn.is_too_busy_for_check(true));
+        let (seen_at, is_busy) = (turn.now + SHARED_TRIP, turn.carrier.is_market_day() || turn.is_queueing());
         for question in queue.iter_mut().filter(|_| !is_busy) {
             if !question.ask.needs_fresh || question.has_totals(turn, me, seen_at) {
                 let mut check = Check::new(question.ask.member, question.ask.nonce);
