@@ -9,8 +9,11 @@ import sys
 
 sys.dont_write_bytecode = True
 
+import csv
 import itertools
+import re
 import secrets
+import subprocess
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -19,7 +22,7 @@ from typing import Any
 
 from seasons import Play, books_agree, get, main, paid, pending, post, status
 from stories import audits, pays, puts_back
-from valley import DAY, HOUR, Handset, together
+from valley import DAY, HOUR, Handset, Node, together
 
 STEPS, PRICE = 90, 450
 
@@ -360,5 +363,72 @@ def late_tills(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Hand
     books_agree(valley, {"sam": 550, "ann": -1650, "bob": 550, "cat": 550, "dan": 0, "eve": 0}, [valley.month(0), valley.month(1)])
 
 
+def summer_time(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset, spare: Handset) -> None:
+    """Bob sells in London on a July night, at 23:00 and at midnight there. Both are on one date by UTC. He is then recovered."""
+    def totals() -> list[int]:
+        days = [get(bob, f"till?date={valley.month(july)}-{day}&zone=Europe/London") for day in (10, 11)]
+        return [sum(it["amount"] for it in day["paid"]) for day in days]
+
+    july = next(it for it in range(1, 13) if valley.month(it).endswith("07"))
+    for hour, amount in (22, 300), (23, 400):
+        valley.leap(july, 10, hour), post(bob, "zone", {"zone": "Europe/London"}), valley.sleep(600)
+        pays(valley, ann, "bob", amount, sale=bob.sell(amount)["number"])
+    valley.holds("today has only what came after midnight", get(bob, "till")["total"], 400)
+    valley.holds("each date has its own", totals(), [300, 400])
+    bob.recover(), post(bob, "zone", {"zone": "Europe/London"})
+    valley.comes_to("and so on a recovered till", totals, [300, 400])
+    valley.holds("which counts only today's", get(bob, "till")["total"], 400)
+
+
+def journals(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset, spare: Handset) -> None:
+    """The desk is restored in the second of three months. It needs hledger."""
+    def save(query: str) -> Path:
+        file = valley.root / f"{next(valley.ids)}.journal"
+        file.write_bytes(sam.insist("GET", f"/v1/steward/journal?zone=UTC{query}", raw=True))
+        return file
+
+    def sums(*files: Path) -> dict[str, int]:
+        table = subprocess.check_output(["hledger", "balance", "--no-total", "-O", "csv", *(f"--file={it}" for it in files)], text=True)
+        return {account.split(":")[-1]: int(re.sub(r"[^-\d]", "", amount)) for account, amount in list(csv.reader(table.splitlines()))[1:]}
+
+    saved = []
+    for month in range(3):
+        bad = f"name,amount\nbob,1.0{month}\nnobody,2\n"
+        valley.holds("a sheet with a bad line", status(ann, f"pay-sheet?name=Bad{month}&accept=true", bad), 422)
+        with valley.storm([ann, bob, sam]):
+            pays(valley, ann, "bob", 1000 + month), pays(valley, bob, "cat", 300), audits(valley)
+        if month == 1:
+            backup = sam.save_backup()
+            pays(valley, cat, "ann", 7), audits(valley), sam.recover(backup), audits(valley)
+        valley.leap(month + 1, 3), valley.sleep(600), audits(valley)
+        saved.append(save(f"&month={valley.month(month)}"))
+    balances = {"ann": -2996, "bob": 2103, "cat": 893}
+    valley.holds("the months add up, as does the whole", [sums(*saved), sums(save(""))], [balances] * 2)
+    valley.holds("a saved month never changes", [sums(save(f"&month={valley.month(it)}")) for it in range(3)], list(map(sums, saved)))
+    books_agree(valley, balances, [valley.month(it) for it in range(4)])
+
+
+def power_cut(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset, spare: Handset) -> None:
+    """Everything loses power, and two relays stay dead. Only with marks must the ward go on at once. Then one is put back to an image."""
+    def pays_within(amount: int, hours: float) -> bool:
+        id = ann.pay("bob", amount)
+        return valley.wait_for(lambda: ann.find("payments", id=id, state="completed"), hours)
+
+    fifth, *dead = list(valley.relays.values())[-3:]
+    image = fifth.copy_disk()
+    pays(valley, ann, "bob", 100)
+    together(Node.kill, dead), valley.set_date(0)
+    if valley.environment.get("HARROW_RUN_DIR"):
+        valley.holds("five relays that resume vote at once", pays_within(200, 0.1))
+    else:
+        ann.pay("bob", 200)
+    together(Node.pause, others := list(valley.relays.values())[:2])
+    fifth.lose_disk(image), fifth.start()
+    valley.holds("a payment completes with no quorum", pays_within(300, 0.5), False)
+    together(Node.resume, others), together(Node.start, dead)
+    valley.comes_to("all is paid once they are back", lambda: paid(bob, "ann"), [100, 200, 300])
+    books_agree(valley, {"ann": -600, "bob": 600}, [valley.month(0)])
+
+
 if __name__ == "__main__":
-    main(__doc__, restores, rivals, false_dates, two_tenants, crashes, two_desks, month_end, late_tills)
+    main(__doc__, restores, rivals, false_dates, two_tenants, crashes, two_desks, month_end, late_tills, summer_time, journals, power_cut)
