@@ -24,7 +24,7 @@ from seasons import Play, books_agree, get, main, paid, pending, post, status
 from stories import audits, pays, puts_back
 from valley import DAY, HOUR, Handset, Node, together
 
-STEPS, PRICE = 90, 450
+STEPS, PRICE, FUNDS = 90, 450, 10_000
 
 
 def tries(handset: Handset, path: str, body: Any = None) -> Any:
@@ -33,7 +33,10 @@ def tries(handset: Handset, path: str, body: Any = None) -> Any:
 
 
 class Stall:
-    """Ann sells to Cat and Sam, refunds them, and pays Bob. No two of her payments have one sum, so a sum that is taken twice was paid twice."""
+    """Ann sells to Cat and Sam, refunds them, and pays Bob. No two of her payments have one sum, so a sum that is taken twice was paid twice.
+
+    She has no credit, and a first taking that covers all. Her first backup lacks that.
+    """
 
     def __init__(self, valley: Play, handsets: list[Handset]) -> None:
         self.valley, self.dice, self.handsets, self.sums = valley, valley.dice, handsets, itertools.count(1)
@@ -80,7 +83,7 @@ class Stall:
                 customer.pay("ann", amount, sale=number)
 
     def refund(self, handset: Handset) -> None:
-        if takings := get(handset, "takings")[:3]:
+        if takings := [it for it in get(handset, "takings") if it["amount"] <= PRICE][:3]:
             taking, amount = self.dice.choice(takings), 100 + next(self.sums)
             self.refunds[amount] = taking["payer"], taking["seq"], taking["amount"]
             self.request(handset, "refunds", {"id": next(self.valley.ids), "payer": taking["payer"], "seq": taking["seq"], "amount": amount})
@@ -139,6 +142,7 @@ class Stall:
             "paid twice": [it for it, count in taken.items() if count > 1],
             "completed and not held": [it for it in payments if it["state"] == "completed" and (it["payee"], it["amount"]) not in taken],
             "paid and shown as not": [it for it in payments if it["state"] in ("released", "refused") and (it["payee"], it["amount"]) in taken],
+            "refused": [it for it in payments if it["state"] == "refused"],
             "refunded past the taking": [it for it, total in refunded.items() if total > it[2]],
             "green and not bought": [it for it in sales if it["state"] == "paid" and sum(part for _, part in self.bought.get(it["number"], [])) < PRICE],
             "listed twice": [it for it, count in Counter((it["customer"], it["seq"]) for it in lines).items() if count > 1],
@@ -153,6 +157,9 @@ class Stall:
             self.pay: 3, self.sheet: 2, self.write: 4, self.repeat: 4, self.sell: 5, self.buy: 6, self.refund: 4, self.end_day: 1,
             self.save: 3, self.restart: 2, self.restore: 2, self.add_backup: 1, self.take_back: 1,
         }
+        self.valley.desk.amend("limit", member="ann", limit=0)
+        self.save(self.handsets[0])
+        pays(self.valley, self.customers[0], "ann", FUNDS)
         with self.valley.storm([self.bob, *self.customers]):
             for step in self.dice.choices(list(weights), list(weights.values()), k=STEPS):
                 handset = self.dice.choice(self.handsets)
@@ -191,7 +198,7 @@ class Stall:
         balances = Counter(dict.fromkeys(valley.home, 0))
         for name, amount in self.taken().elements():
             balances.update({name: amount, "ann": -amount})
-        for name, amount in itertools.chain(*self.bought.values()):
+        for name, amount in itertools.chain([("cat", FUNDS)], *self.bought.values()):
             balances.update({name: -amount, "ann": amount})
         books_agree(valley, dict(balances), [valley.month(0)])
         till = get(handset, "till?since_s=0")
