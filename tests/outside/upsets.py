@@ -396,7 +396,7 @@ def journals(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Handse
 
     def sums(*files: Path) -> dict[str, int]:
         table = subprocess.check_output(["hledger", "balance", "--no-total", "-O", "csv", *(f"--file={it}" for it in files)], text=True)
-        return {account.split(":")[-1]: int(re.sub(r"[^-\d]", "", amount)) for account, amount in list(csv.reader(table.splitlines()))[1:]}
+        return {account.split(":")[-1].split()[0]: int(re.sub(r"[^-\d]", "", amount)) for account, amount in list(csv.reader(table.splitlines()))[1:]}
 
     saved = []
     for month in range(3):
