@@ -548,6 +548,7 @@ def steward_replaces_relays_and_keys(valley, sam, ann, bob, cat, spare):
     relays[0].kill(), relays[1].kill(), relays[2].pause()
     id = bob.pay("cat", 1100)
     valley.sleep(600)
+    sam.amend("proceed")
     amendment = relays[0].replace()
     relays[2].resume()
     enacts(valley, amendment)
