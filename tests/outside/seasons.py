@@ -33,6 +33,9 @@ FAKETIME = "/usr/$LIB/faketime/libfaketimeMT.so.1"
 class Play(Valley):
     """Nobody confirms a held payment unless the play says so."""
 
+    # A statement may then be in the order of the relays' dates, and not of its handset's.
+    had_wrong_clock = False
+
     def open(self, seed: int) -> None:
         self.founded_s, self.dice, self.breaches, self.cases = time.time(), random.Random(seed), 0, 0
         for handset in self.handsets.values():
@@ -123,7 +126,8 @@ def books_agree(valley: Play, balances: dict[str, int], months: list[str]) -> No
         valley.comes_to(f"{member}'s checked balance", lambda: [get(handset, "account", member)[it] for it in ("checked", "balance")], [True, balances[member]])  # noqa: B023
         valley.wait_for(lambda: not get(handset, "statement", member)["unlisted"] or valley.sleep(60), 0.5)  # noqa: B023
         whole = get(handset, "statement", member)
-        times = [it["at_s"] for it in whole["lines"]]
+        times, dates = ([it[name] or it["at_s"] for it in whole["lines"]] for name in ("at_s", "made_s"))
+        times = dates if valley.had_wrong_clock and dates == sorted(dates, reverse=True) else times
         valley.holds(f"{member}'s statement, with {whole['unlisted']} unlisted, has the newest first", times, sorted(times, reverse=True))
         valley.holds(f"{member}'s statement adds up", whole["opening"] + whole["unlisted"] + sum(it["amount"] for it in whole["lines"] if it["moved"]), balances[member])
         for month in months:

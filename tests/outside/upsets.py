@@ -98,6 +98,7 @@ class Stall:
     def restart(self, handset: Handset) -> None:
         with handset.talking:
             handset.restart(self.dice.choice([0, 0, 0, -3 * DAY, -2 * HOUR, 2 * DAY]))
+        self.valley.had_wrong_clock |= handset.clock_error_s != 0
 
     def restore(self, handset: Handset) -> None:
         """An image goes back only on the handset that it was taken from."""

@@ -165,6 +165,10 @@ class Valley:
         """Switches everything off, and on again with every clock so far from where it began."""
         running = [node for node in self.nodes() if node.process]
         together(Node.kill, running)
+        if "HARROW_RUN_DIR" in self.environment and shift_s - self.date_shift_s >= HOUR:
+            # A node that resumes rightly earns airtime for the outage. The air's clock does not leap, so its hour must pass.
+            self.sleep(HOUR)
+            shift_s -= HOUR
         self.date_shift_s = shift_s
         together(lambda node: node.start(), running)
 
