@@ -31,8 +31,8 @@ With marks, which is the default, even the stricter rule made no sale draw.
 To mix the handset's `start` into it was rejected, since a repeat may come without one, and would then be called unpaid.
 
 **Those two are limits.** `an_unchecked_till_cannot_tell_a_late_date_from_a_forgotten_payment` plays two histories for each. In one Ann pays the sale by a date that is behind.
-In the other she paid that number before the till was put back, and its lost life may have given goods for it. The till's image, the sale, the certificate and the records of all seven witnesses are equal in both, so no later question parts them.
-*Paid* would be wrong in the second and *unpaid* in the first. The money is in the balance either way. Only a number that cannot be foreseen would help, and its price is in the table.
+In the other she paid that number before the till was put back, and its lost life may have given goods for it. The till's image, the sale, the certificate and the records of all seven witnesses are equal in both, so no question that they can answer today parts them.
+*Paid* would be wrong in the second and *unpaid* in the first. The money is in the balance either way. A number that cannot be foreseen would help, at the price in the table. So would a date that each witness saved with its vote, which is not built.
 
 ## The till was put back by a week
 
