@@ -24,7 +24,7 @@ Today's code has the same rules. The wait ends after 12 hours, and a payment tha
 A wrong guess: that the market alone does it. In a story, a check that it put off before the first try is made promptly afterwards, among busy relays too.
 
 ## Fix
-None was tried, for the reason in 188.
+In part: see [starved-checks.md](../starved-checks.md).
 
 ## Tests
 188's `a_check_whose_first_tries_are_lost…` is expected to fail. It first demands that the check does end.

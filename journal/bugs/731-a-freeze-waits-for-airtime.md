@@ -20,5 +20,8 @@ None was tried. A curb's question should pass the amendments in the radio's queu
 
 With [one ward deciding the log](../one-ward-decides.md) a freeze waits for one run at most, but that does not end this: 3 of 4 plays still broke it at speed 600, and one at speed 50 kept it.
 
+Before 0.6.0, at speed 50 on a busy machine, the second of two freezes was late in 3 of 5 plays with a restart of the relays and 3 of 5 without, and the first in 2 of 10. So no restart loses a curb.
+The second is decided in a run of its own, and so costs a second page to each witness. Holding a page back while another curb waits to be decided has not been tried.
+
 ## Tests
 None in CI. Play that story with `--speed 600`.
