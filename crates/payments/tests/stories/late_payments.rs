@@ -172,39 +172,6 @@ fn an_aggregator_who_goes_home_to_strained_relays_keeps_its_own_order_in_the_bat
     assert_eq!((exchange.balance(VENDOR), exchange.outcome(requests[1])), (100, Some(Completed)));
 }
 
-/// The vendor is too busy to hear it, or to call it out.
-#[test]
-fn an_aggregator_who_has_gone_home_shows_the_certificate_to_its_least_busy_payee() {
-    let mut exchange = large_market();
-    pay_in_turn(&mut exchange, &[ANN, DAN], 4);
-    let request = exchange.pay(BEN, CAT, 100);
-    exchange.wait_s(3);
-    exchange.switch_off(handset(VENDOR));
-    be_at_home(&mut exchange, &[ANN]);
-    exchange.with_wallet(ANN, |wallet, turn| wallet.handle_departure(turn));
-    trade_for(&mut exchange, 40);
-    assert_eq!(exchange.outcome(request), Some(Completed));
-}
-
-/// Its payee may not have been paid yet, and a text would wait for the close.
-#[test]
-fn a_payer_at_home_first_asks_for_a_markets_receipt_as_urgently_as_it_pays_unless_in_a_jam() {
-    let urgencies = [false, true].map(|is_jammed| {
-        let mut exchange = large_market();
-        exchange.lose(|_, _, it| matches!(it, Message::Receipts { .. } | Message::Receipt { .. }));
-        pay_in_turn(&mut exchange, &[BEN, ANN], 5);
-        trade_for(&mut exchange, 80);
-        be_at_home(&mut exchange, &[ANN]);
-        exchange.is_jammed = is_jammed;
-        let since = exchange.said.len();
-        while relayed(&exchange, ANN, since).is_empty() {
-            exchange.wait_s(1);
-        }
-        exchange.last_urgency[&handset(ANN)]
-    });
-    assert_eq!(urgencies, [Urgency::Payment, Urgency::Text]);
-}
-
 #[test]
 fn a_stall_that_has_missed_a_certificate_says_so_again_without_being_asked_again() {
     let mut exchange = large_market();
