@@ -8,6 +8,7 @@ use rand::Rng;
 use super::gaps::show_last;
 use super::{Hearing, Purse};
 use crate::parameters::pacing::HOLD_OFF;
+use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::wallet::Heard;
 use crate::wallet::attempt::{Attempt, Try, is_walking};
@@ -86,6 +87,19 @@ impl Purse {
         (self.payer.account().ahead.len() > before)
             .then(|| self.payer.offer(turn.charter))?
             .map(Handover::Addendum)
+    }
+
+    /// Signs any payments after the number `last`, whose batch is slow, and offers the whole chain for the next. The witnesses
+    /// vote for its beginning whether or not the first batch has settled that.
+    pub fn follow_order(&mut self, turn: &mut Turn, last: Seq) -> Option<Handover> {
+        if !self.wants_clerk() || self.payer.is_unlocking() || !self.attempt.as_ref()?.is_entrusted() {
+            return None;
+        }
+        self.sign_ahead(turn);
+        let reach = self.payer.chain().last()?.seq;
+        let order = (reach > last).then(|| self.payer.offer(turn.charter))??;
+        self.attempt.as_mut()?.follow(turn.now, reach);
+        Some(Handover::Sequel(order))
     }
 
     fn offer(
