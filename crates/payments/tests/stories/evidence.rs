@@ -64,6 +64,23 @@ fn in_brisk_trade_a_payment_that_needs_two_wards_proofs_waits_until_one_would_do
     assert_eq!((proofs, fewer), (2, 1));
 }
 
+/// The first payment goes through on the second showing, so nothing tells of the loss until the next.
+#[test]
+fn a_showing_that_was_lost_before_the_last_is_made_good_at_the_second_objection() {
+    let mut exchange = Exchange::new();
+    pay_in_turn(&mut exchange, &[ANN, BEN], 300);
+    exchange.lose(|from, _, _| from == handset(VENDOR));
+    exchange.pay(VENDOR, DAN, 100);
+    exchange.wait_s(1);
+    exchange.heal();
+    let request = exchange.pay(VENDOR, DAN, 100);
+    let seconds = (0..3600).find(|_| {
+        exchange.wait_s(1);
+        exchange.outcome(request) == Some(Completed)
+    });
+    assert!(seconds.is_some_and(|it| it < 400), "{seconds:?}");
+}
+
 /// The seat has missed the second of five showings.
 #[test]
 fn a_seat_that_finds_no_funds_is_sent_just_the_proof_that_it_lacks() {

@@ -172,6 +172,25 @@ fn an_aggregator_who_goes_home_to_strained_relays_keeps_its_own_order_in_the_bat
     assert_eq!((exchange.balance(VENDOR), exchange.outcome(requests[1])), (100, Some(Completed)));
 }
 
+/// Its relays' queues are of texts.
+#[test]
+fn a_batch_that_is_taken_home_is_sent_again_as_soon_as_at_the_market() {
+    let mut exchange = large_market();
+    let others = [1, 2].map(|it| MemberId(VENDOR.0 + it));
+    others.iter().for_each(|&it| exchange.switch_on(handset(it)));
+    trade_for(&mut exchange, 600);
+    pay_in_turn(&mut exchange, &[ANN], 5);
+    pay_in_turn(&mut exchange, &[BEN, CAT, DAN, others[0], others[1]], 1);
+    be_at_home(&mut exchange, &[ANN]);
+    exchange.lose(|_, to, it| to.handset() == handset(ANN).handset() && matches!(it, Message::Seal { .. }));
+    exchange.with_wallet(ANN, |wallet, turn| wallet.handle_departure(turn));
+    exchange.wait_s(5);
+    exchange.heal();
+    assert_eq!(exchange.balance(VENDOR), 0);
+    trade_for(&mut exchange, 20);
+    assert_eq!(exchange.balance(VENDOR), 600);
+}
+
 #[test]
 fn a_stall_that_has_missed_a_certificate_says_so_again_without_being_asked_again() {
     let mut exchange = large_market();
