@@ -1,7 +1,6 @@
 # Fuzzing
 
-`fuzz/run` runs seven libFuzzer targets, with overflow checks and assertions on. **None has found a panic, a hang or a
-failed round trip.**
+`fuzz/run` runs libFuzzer targets, with overflow checks and assertions on. The first seven have found no panic, hang or failed round trip. [One of the later six](#the-readers-of-060) has.
 
 | target | what hears the input | inputs | edges | inputs a second |
 |---|---|--:|--:|--:|
@@ -34,5 +33,25 @@ Comparison tracing made the compressor five times slower for nothing, so that ta
 ## Not covered
 
 - The API's handlers and the radio drivers' threads: only what they parse is fuzzed, and not a few small private forms.
-- Inputs over 300 bytes, and a node's own disk.
+- Inputs over 300 bytes.
 - A vote in a later round was never reached in that replay. The model check and `forged_papers.rs` cover it.
+
+## The readers of 0.6.0
+
+Each reader that was added after `4d874f1c`, and what feeds it:
+
+| reader | target |
+|---|---|
+| New frames and messages of the mesh, ledger, post and steward, with sale numbers, checks and tenures | `frames`, `ledger`, `post`, `steward`, whose entry points are unchanged |
+| A certificate's coded parts | `parts` |
+| Offers, talk, urgent calls and groups' headings | `neighbours` |
+| The pocket handset's flash | `flash` |
+| Sheets as text and as workbooks, and Komunitin's export | `sheets`, new. It wraps the input in a workbook, since a changed zip file fails its checksums |
+| Language samples | `samples`, new. An input takes a second to learn |
+| A charter's language model | `compression`, which now alters the model |
+| Charter files, closure and candidacy slips, dates, stalls' requests, and seven new forms | `client` |
+| The mark's memory, the airtime log, every other saved row, and the migration from format 15 | `disks`, new. It changes one row of a kept market's disk, and starts the node |
+
+`disks` found a panic within a minute: a saved delivery whose own order named an unlisted member, though its certificate did not. The row is now refused as damaged.
+
+**Not fuzzed:** the pocket handset's exchange file past its hash, the handler that turns a pay sheet's rows into payments, a backup's envelope, the encrypted records of idempotency keys, and the SX1262's replies.

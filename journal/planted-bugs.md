@@ -1,7 +1,7 @@
 # Can the tests fail?
 
 `scripts/plant-bugs` plants each bug of `scripts/planted-bugs.toml` in a copy of the last commit, and runs one suite against
-it: the ledger's stories, unless the table says otherwise. It takes about seven minutes. Other bugs were planted against
+it: the ledger's stories, unless the table says otherwise. Other bugs were planted against
 [the model check](unlocking.md#bugs-planted-in-the-rules), [the post](texts.md) and [the swarm](simulator.md).
 
 **The first round, just after `0107786`, missed 10 of 36.** Nearly all of those need a paper that no honest node makes, so no storm would
@@ -55,3 +55,17 @@ At `3c08cae`, with three more about old takings, all 41 were caught.
 
 Thirteen more were planted at `17bbe0b`, in the code that [settles a number with dead witnesses](dead-witnesses.md). Each was caught:
 seven by the stories, five by the model check and one by the swarm.
+
+## One build for the whole table
+
+By 0.6.0 the table had 197 bugs. Each cost a build of the ledger and its stories, and the whole of each suite was first run with no bug, so the table went unrun for three days of heavy change.
+
+Now the function that holds a bug gets one body for each of its bugs, and the environment picks one, as in mutant schemata. That serves 191. The other six change a constant or a signature,
+or lie in a function that returns `impl Trait`, and still cost a build each. With no bug planted, only the recorded tests are run. The first 156 bugs took eight minutes with their build, on a machine with a load of 90 on 32 cores. The old way was not timed on this table.
+
+At `af550072` 195 were caught. Neither of the others was a fault of the product, and both are caught now:
+
+| bug | why it was missed |
+|---|---|
+| A handset never claims over a guest's claim | The story's second payment had come to be held as a possible repeat, so the guest made no second claim. The story now pays another member, and asserts both claims |
+| A forgetful device signs before it reads | As planted it also made the wallet's timer spin, and the test did not end |
