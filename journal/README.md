@@ -66,6 +66,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [ebb.md](ebb.md) | Once a crowd thins, payments and texts share what was kept for a rush | Yes |
 | [departures.md](departures.md) | An aggregator notices that it has left the market | Yes. Standbys were built and taken out |
 | [slowest.md](slowest.md) | Fuller batches, and fewer lost, for the slowest 1% | Yes. The aim is not met |
+| [unsigned.md](unsigned.md) | Why the slowest payments were unsigned, and an aggregator's own order when it leaves | Yes. Most had no money yet, and the aim is not met |
 | [one-channel.md](one-channel.md) | A narrow band has a slower line, at a fixed pace | Yes. The aim is not met |
 | [storms.md](storms.md), [dry-wards.md](dry-wards.md), [market-storms.md](market-storms.md) | In that order: what gives way when faults leave relays with no airtime | Yes. A storm can still jam a market |
 | [pacing.md](pacing.md) | Each ward is paced by its own queue, and a small market spends its spare airtime | Yes |
