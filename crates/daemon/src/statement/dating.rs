@@ -30,13 +30,16 @@ pub fn of(takings: &[&Held], payments: &[Payment]) -> BTreeMap<Place, f64> {
     corrected(ins).chain(corrected(outs)).chain(stamps).collect()
 }
 
-/// Relays can lose the date too, so one of theirs that has gone back corrects nothing.
+/// Relays can lose the date too. So where theirs has gone back past a time on which the two agreed, and the clock has
+/// not, the clock stands.
 fn corrected<K>(lines: impl Iterator<Item = (K, Time, Time)>) -> impl Iterator<Item = (K, f64)> {
-    let mut latest = Time::ZERO;
+    let mut agreed = Time::ZERO;
     lines.filter_map(move |(key, reading, date)| {
-        latest = latest.max(date);
-        let has_gone_back = latest.since(date).as_secs_f64() > CLOCK_ERROR_MAX_S;
-        unless_near(reading.as_secs_f64(), date).filter(|_| !has_gone_back).map(|date_s| (key, date_s))
+        let date_s = unless_near(reading.as_secs_f64(), date);
+        if date_s.is_none() {
+            agreed = agreed.max(date.min(reading));
+        }
+        date_s.filter(|_| !(date < agreed && agreed <= reading)).map(|date_s| (key, date_s))
     })
 }
 
@@ -61,9 +64,13 @@ mod tests {
             ("right", 10_000, 10_900),
             ("behind", 10, 20_000),
             ("ahead", 90_000, 30_000),
-            ("gone back", 40_000, 500),
+            ("repeat", 75_000, 15_000),
+            ("gone back", 95_000, 500),
         ];
         let lines = lines.map(|(key, reading, date)| (key, Time::from_secs(reading), Time::from_secs(date)));
-        assert_eq!(Vec::from_iter(corrected(lines.into_iter())), [("behind", 20_000.0), ("ahead", 30_000.0)]);
+        assert_eq!(
+            Vec::from_iter(corrected(lines.into_iter())),
+            [("behind", 20_000.0), ("ahead", 30_000.0), ("repeat", 15_000.0)]
+        );
     }
 }
