@@ -42,6 +42,28 @@ The first guess was the offers, since they share the channel on which certificat
 
 By 16:00 the median handset had 153 to 194 of the 500 offers. A call reached a warden of the caller's village in 1 s at the median and 116 to 130 s at p90, and one elsewhere in 6 to 9 s and 115 to 140 s. The slowest took 31 minutes, and every call reached at least one warden.
 
+## Luck or cost
+
+Three seeds cannot tell, since luck alone moves a p99 as far. So valley 11 was played with eight new seeds and the same load, until 12:00, at `fd74a6b3` with stand-in signatures.
+
+| seed | neither | relays' airtime, s | offers and calls | relays' airtime, s |
+|---|---|--:|---|--:|
+| 201 | 49.8 / 88 / 226 | 7,041 | 50.8 / 93 / 288 | 7,120 |
+| 202 | 49.1 / 89 / 187 | 7,011 | 52.0 / 99 / 247 | 7,067 |
+| 203 | 50.2 / 94 / 230 | 6,992 | 49.3 / 86 / 154 | 7,102 |
+| 204 | 51.2 / 107 / 311 | 7,038 | 49.4 / 85 / 210 | 7,151 |
+| 205 | 49.2 / 87 / 190 | 7,042 | 50.9 / 101 / 372 | 7,140 |
+| 206 | 50.8 / 105 / 334 | 7,017 | 51.6 / 97 / 350 | 7,061 |
+| 207 | 49.4 / 94 / 248 | 6,996 | 52.5 / 105 / 324 | 7,071 |
+| 208 | 49.7 / 90 / 264 | 7,074 | 50.2 / 91 / 284 | 7,073 |
+| mean | 49.9 / 94 / 249 | 7,026 | 50.8 / 95 / 279 | 7,098 |
+
+The mean differences, with their standard errors, are 0.9 ± 0.6 s at p50, 0.3 ± 4.3 s at p90, 30 ± 32 s at p99, and 72 ± 14 s of airtime.
+
+**The doubling was luck.** With neither, the p99 runs from 187 to 334 s, and with both from 154 to 372. A cost of a third cannot be ruled out at p99, and none shows at p90.
+**The airtime is a cost:** 1%, or under 2 s for each of the 40 calls made by then, as offers use no relay. The median probably is too, since it is longer in 11 of all 13 pairs. Nothing was changed, since a call is meant to go ahead of payments.
+These runs stop with payments pending, so their waits are longer than those above.
+
 ## On real processes
 
 One run of `harrow demo --quiet --speed 10`, by its eight relays' `airtime_used_s` over five minutes. Idle, they sent for 0.17 s before and 0.29 s after.
