@@ -171,7 +171,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
     vec![
         Message::Link { order: order.order, link, wants_receipt: true },
         Message::Roll { call },
-        Message::Offer { order, is_reluctant: true, is_addendum: false, can_wait_s: 60 },
+        Message::Offer { order, is_reluctant: true, is_addendum: false },
         Message::Departed { ticket: Ticket::of(&certificate.batch), queue: Queue::of(3.0) },
         Message::Missed { payer, seq },
         Message::Lacking { payer, seq },

@@ -127,7 +127,6 @@ fn a_false_signature_and_an_overdraft_fail_alone_in_their_batch() {
                 is_addendum: false,
                 order: order.sign(&secret(CAT), &exchange.charter),
                 is_reluctant: false,
-                can_wait_s: 60,
             },
         );
     }

@@ -38,7 +38,7 @@ fn a_busy_room_is_not_hurried_by_payers_who_have_all_waited() {
     let room = Address::Room(exchange.charter.member(ANN).ward);
     for payer in neighbours(40) {
         let order = order(payer, 0, VENDOR, 100).sign(&secret(payer), &exchange.charter);
-        let offer = Message::Offer { order, is_reluctant: false, is_addendum: false, can_wait_s: 0 };
+        let offer = Message::Offer { order, is_reluctant: false, is_addendum: false };
         exchange.say(STRANGER, room, offer);
         exchange.now += Duration::from_millis(400);
         exchange.wait_s(0);

@@ -23,11 +23,7 @@ fn gather_with(sign: impl Fn(&Exchange, MemberId) -> SignedOrder) -> (Exchange, 
     exchange.piece_bytes = 1200;
     for payer in (1..=NEIGHBOURS).map(|neighbour| MemberId(VENDOR.0 + neighbour)) {
         let order = sign(&exchange, payer);
-        exchange.say(
-            STRANGER,
-            room,
-            Message::Offer { order, is_reluctant: false, can_wait_s: u8::MAX, is_addendum: false },
-        );
+        exchange.say(STRANGER, room, Message::Offer { order, is_reluctant: false, is_addendum: false });
     }
     exchange.wait_s(1);
     exchange.piece_bytes = piece_bytes;

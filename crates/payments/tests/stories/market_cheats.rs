@@ -26,11 +26,7 @@ fn forge_offer(exchange: &mut Exchange, payer: MemberId, orders: u32) {
     let chain: Vec<Order> = (0..orders).map(|seq| order(payer, seq, ANN, 0)).collect();
     let order = chain[0].sign_with(&chain[1..], &secret(DAN), &exchange.charter);
     let room = Address::Room(exchange.charter.member(ANN).ward);
-    exchange.say(
-        STRANGER,
-        room,
-        Message::Offer { order, is_reluctant: false, is_addendum: false, can_wait_s: u8::MAX },
-    );
+    exchange.say(STRANGER, room, Message::Offer { order, is_reluctant: false, is_addendum: false });
 }
 
 fn batches(exchange: &Exchange) -> impl Iterator<Item = &Batch> {
@@ -67,11 +63,7 @@ fn absurd_offers_do_not_make_a_batch_too_long_for_the_ward() {
             let chain = [0, 1, 2, 3]
                 .map(|place| Order { mark, ..order(payer, (1 << 31) + place, BEN, (1 << 52) + 1) });
             let order = chain[0].sign_with(&chain[1..], &secret(payer), &exchange.charter);
-            exchange.say(
-                STRANGER,
-                room,
-                Message::Offer { order, is_reluctant: false, is_addendum: false, can_wait_s: u8::MAX },
-            );
+            exchange.say(STRANGER, room, Message::Offer { order, is_reluctant: false, is_addendum: false });
         }
         exchange.wait_s(300);
         assert!(batches(&exchange).all(|it| !it.is_too_long(&exchange.charter)));
@@ -90,11 +82,7 @@ fn no_chain_takes_a_batch_over_the_one_frame_that_its_aggregator_can_afford() {
             let chain =
                 Vec::from_iter((0..orders).map(|seq| order(payer, seq, BEN, 100_000 + u64::from(seq))));
             let order = chain[0].sign_with(&chain[1..], &secret(payer), &exchange.charter);
-            exchange.say(
-                STRANGER,
-                room,
-                Message::Offer { order, is_reluctant: false, is_addendum: false, can_wait_s: u8::MAX },
-            );
+            exchange.say(STRANGER, room, Message::Offer { order, is_reluctant: false, is_addendum: false });
         }
         exchange.wait_s(300);
         assert_eq!(exchange.outcome(request), Some(Completed));

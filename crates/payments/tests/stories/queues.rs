@@ -43,7 +43,7 @@ fn gathered(payers: u32, apart_ms: u64, reserve_s: u64) -> Vec<usize> {
     for payer in (1..=payers).map(|neighbour| MemberId(VENDOR.0 + neighbour)) {
         let order =
             order(payer, 0, VENDOR, 1001 + u64::from(payer.0)).sign(&secret(payer), &exchange.charter);
-        let offer = Message::Offer { order, is_reluctant: false, is_addendum: false, can_wait_s: u8::MAX };
+        let offer = Message::Offer { order, is_reluctant: false, is_addendum: false };
         exchange.say(STRANGER, room, offer);
         exchange.now += Duration::from_millis(apart_ms);
         exchange.wait_s(0);

@@ -21,16 +21,14 @@ use crate::wallet::line::gaps_for;
 #[derive(Clone, Copy, Default)]
 pub struct Plan {
     pub leaves_at: Time,
-    /// In a busy room, where everyone has waited, and to hurry for them would end a rush in scraps.
+    /// In a busy room, however long its aggregator took to open it. With less, a rush would end in tiny batches.
     pub interval: Duration,
     /// The least in any.
     pub stay: Duration,
-    /// Whether a payer who has waited long may bring it forward.
-    pub may_hurry: bool,
 }
 
 impl Plan {
-    pub fn leaves_in_s(self, now: Time) -> u8 {
+    fn leaves_in_s(self, now: Time) -> u8 {
         self.leaves_at.since(now).as_secs().try_into().unwrap_or(u8::MAX)
     }
 }
@@ -102,13 +100,7 @@ impl Desk {
     }
 
     /// A payer who `may_succeed` can be named the next aggregator.
-    pub fn hear_offer(
-        &mut self,
-        turn: &mut Turn,
-        offer: SignedOrder,
-        may_succeed: bool,
-        can_wait: Duration,
-    ) -> Option<Close> {
+    pub fn hear_offer(&mut self, turn: &mut Turn, offer: SignedOrder, may_succeed: bool) -> Option<Close> {
         let payer = offer.order.payer;
         if turn.charter.member(payer).ward != self.ward || !offer.signature.is_point() {
             return None;
@@ -129,12 +121,8 @@ impl Desk {
             None if has_room => self.orders.push(offer),
             None => return None,
         }
-        let plan = &mut self.plan;
         if is_busy {
-            plan.leaves_at = plan.leaves_at.max(self.opened_at + plan.interval);
-        } else if plan.may_hurry {
-            plan.leaves_at =
-                plan.leaves_at.min((self.opened_at + plan.stay).max(turn.now + can_wait.max(STAY_MIN)));
+            self.plan.leaves_at = self.plan.leaves_at.max(self.opened_at + self.plan.interval);
         }
         self.taken.insert(payer, NAMINGS);
         let at = turn.now.max(self.called_at + Band::of(turn).call_gap);

@@ -79,21 +79,10 @@ impl Room {
         }
     }
 
-    /// `waited` is how long the payer has already, where that may bring the batch forward.
-    pub fn enter(
-        &mut self,
-        turn: &mut Turn,
-        order: SignedOrder,
-        leaves_at: Time,
-        waited: Option<Duration>,
-        is_reluctant: bool,
-    ) {
+    pub fn enter(&mut self, turn: &mut Turn, order: SignedOrder, leaves_at: Time, is_reluctant: bool) {
         let interval = leaves_at.since(turn.now);
-        let stay = interval.mul_f32(Band::of(turn).stay_share);
-        let leaves_at = (leaves_at - waited.unwrap_or_default()).max(turn.now + stay);
-        let stay = if is_reluctant { Duration::ZERO } else { stay };
-        (self.plan, self.is_reluctant) =
-            (Plan { leaves_at, interval, stay, may_hurry: waited.is_some() }, is_reluctant);
+        let stay = if is_reluctant { Duration::ZERO } else { interval.mul_f32(Band::of(turn).stay_share) };
+        (self.plan, self.is_reluctant) = (Plan { leaves_at, interval, stay }, is_reluctant);
         self.put(turn, order, false);
     }
 
@@ -154,10 +143,9 @@ impl Room {
     }
 
     fn offer(&mut self, turn: &mut Turn, before: Offers) {
-        let (is_reluctant, can_wait_s) = (self.is_reluctant, self.plan.leaves_in_s(turn.now));
         let addenda = self.addenda.iter().map(|order| (order, true));
         for (&order, is_addendum) in self.tray.iter().map(|order| (order, false)).chain(addenda) {
-            let offer = Message::Offer { order, is_reluctant, is_addendum, can_wait_s };
+            let offer = Message::Offer { order, is_reluctant: self.is_reluctant, is_addendum };
             turn.send(Address::Room(self.ward), Urgency::Payment, &offer);
         }
         let (made, in_silence) = (before.made + 1, before.in_silence + 1);
@@ -187,14 +175,14 @@ impl Room {
         }
     }
 
-    /// Returns the batch, if this offer closes it. An addendum closes none, and does not hurry it.
+    /// Returns the batch, if this offer closes it. An addendum closes none.
     pub fn hear_offer(
         &mut self,
         turn: &mut Turn,
         message: &Message,
         bustle: &Bustle,
     ) -> Option<Vec<SignedOrder>> {
-        let &Message::Offer { order, is_reluctant, is_addendum, can_wait_s } = message else { return None };
+        let &Message::Offer { order, is_reluctant, is_addendum } = message else { return None };
         let is_stray = is_addendum && !self.holds(order.order.payer);
         match &mut self.duty {
             Duty::Offering(offers) if !is_addendum => {
@@ -202,9 +190,7 @@ impl Room {
                 None
             }
             Duty::Clerk(desk) if !is_stray => {
-                let can_wait =
-                    if is_addendum { INTERVAL_MAX } else { Duration::from_secs(can_wait_s.into()) };
-                let close = desk.hear_offer(turn, order, !is_reluctant && !is_addendum, can_wait)?;
+                let close = desk.hear_offer(turn, order, !is_reluctant && !is_addendum)?;
                 self.close(turn, bustle, close)
             }
             _ => None,

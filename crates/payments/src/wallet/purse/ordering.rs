@@ -1,6 +1,6 @@
 //! Getting a signed order to its ward. `attempt.rs` times the tries, and the purse fetches what each one needs.
 
-use harrow_base::{Duration, Time};
+use harrow_base::Time;
 use harrow_charter::{Address, Urgency};
 use harrow_ledger::wallet::{Need, Step};
 use rand::Rng;
@@ -110,11 +110,9 @@ impl Purse {
         gathers_until: Option<Time>,
     ) -> Option<Handover> {
         let order = self.payer.offer(turn.charter)?;
-        let first = self.payer.payments().first_in_line();
-        let waited = first.map_or(Duration::ZERO, |(_, keyed)| turn.now.since(keyed.keyed_at));
         let for_upkeep = self.claims.shared_until(turn, &self.payer, &order.order);
         let shared_until = gathers_until.or(for_upkeep).filter(|&at| turn.now < at);
-        Some(Handover::Order { order, is_alone, is_first_try, waited, shared_until })
+        Some(Handover::Order { order, is_alone, is_first_try, shared_until })
     }
 
     pub fn hear_assurance(&mut self, turn: &mut Turn, assurance: &Assurance, bustle: &Bustle) {
