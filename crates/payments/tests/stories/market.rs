@@ -180,21 +180,21 @@ fn batches_save_airtime_for_a_rush_only_until_the_market_ebbs() {
     assert!(ebbing * 3 / 2 < full, "{full:?} against {ebbing:?}");
 }
 
-/// Ann's batch is lost three times. How long she then waits before sending it again.
+/// The batch that Ann has gathered is lost four times. How long she then waits before sending it again.
 fn wait_for_lost_batch(later_payers: &[MemberId], luck: u64) -> Duration {
     let mut exchange = market(0.0);
     // Each turn draws on the story's dice.
     (0..luck).for_each(|_| exchange.say(STRANGER, handset(DAN), Message::Missed { payer: DAN, seq: 9 }));
     // With less, the later batch's seal would also lengthen the interval.
     exchange.reserve = Duration::from_secs(14);
-    exchange.lose(|from, _, message| {
-        is_in_room(message) || from == handset(ANN) && matches!(message, Message::Submit { .. })
-    });
-    pay_in_turn(&mut exchange, &[ANN], 60);
+    exchange.lose(|from, _, message| from == handset(ANN) && matches!(message, Message::Submit { .. }));
+    pay_in_turn(&mut exchange, &[ANN, CAT], 5);
+    (0..4).for_each(|_| exchange.wait_until_said(|it| matches!(it, Message::Submit { .. })));
+    let sent_at = exchange.now;
     pay_in_turn(&mut exchange, later_payers, 0);
-    let mut left = departures(&mut exchange, 400);
-    left.retain(|&(_, clerk, _)| clerk == handset(ANN));
-    left[3].0.since(left[2].0)
+    let left = departures(&mut exchange, 400);
+    let again = left.iter().find(|&&(_, clerk, orders)| clerk == handset(ANN) && orders == 2);
+    again.unwrap().0.since(sent_at)
 }
 
 #[test]
@@ -273,6 +273,33 @@ fn one_low_reading_lengthens_the_interval_less_than_several() {
     };
     let [once, always] = [[14, 14, 6], [6, 6, 6]].map(after);
     assert!(once * 5 / 4 < always, "{once:?}, {always:?}");
+}
+
+#[test]
+fn strain_that_is_overheard_counts_though_the_last_batch_met_none() {
+    let [idle, strained] = [0.0, 1.5].map(|scarcity| {
+        departure_after(|exchange| {
+            cry_spare(exchange, 14);
+            exchange.market = Some(scarcity);
+        })
+    });
+    assert!(idle + Duration::from_secs(5) < strained, "{idle:?}, {strained:?}");
+}
+
+fn announce_rush(exchange: &mut Exchange) {
+    (60..75).for_each(|orders| announce(exchange, VENDOR, orders));
+}
+
+#[test]
+fn the_relays_are_asked_to_save_less_only_once_a_rush_is_over() {
+    let [during, after] = [0, 400].map(|pause_s| {
+        departure_after(|exchange| {
+            announce_rush(exchange);
+            exchange.wait_s(pause_s);
+            cry_spare(exchange, 7);
+        })
+    });
+    assert!(after * 3 / 2 < during, "{during:?} against {after:?}");
 }
 
 /// A certificate of Ann's ward is called out, with word that a relay on its way had so much airtime in hand.
