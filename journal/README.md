@@ -112,6 +112,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [texts-by-tenure.md](texts-by-tenure.md) | Texts are ordered by their handset's tenure | Yes |
 | [text-roofline.md](text-roofline.md) | The texts' roofline, the trials that fell short of it, and what rain costs | Yes |
 | [what-texts-get.md](what-texts-get.md) | Which texts are slow at a market, what eats their share of the relays, and what gave it back | Yes. The aim for texts is not met |
+| [last-texts.md](last-texts.md) | Texts go round a relay whose links the survey overrates or makes up, and acks pass a backlog | Yes. Some texts still take over eight hours |
 
 ## The second design
 
