@@ -131,6 +131,14 @@ impl Spare {
         Self((reserve.div_duration_f32(Self::UNIT) as u8).min(Self::PLENTY.0))
     }
 
+    pub fn less(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
+
+    pub fn more(self) -> Self {
+        Self(self.0 + 1).min(Self::PLENTY)
+    }
+
     /// From 0 with 10.5 s or more in hand, to 1 with next to nothing.
     pub fn depletion(self) -> f32 {
         1.0 - f32::from(self.0) / f32::from(Self::PLENTY.0)
