@@ -81,6 +81,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [offers.md](offers.md) | An offer steers its contention window by the channel's idle slots | Yes |
 | [level-interval.md](level-interval.md) | Relays forecast a market's first hour, so the batch interval stays level | Yes |
 | [away-from-market.md](away-from-market.md) | Neighbours gather longer and show a batch once, and a ward shows a chain of wages | Yes. Dues are not mended |
+| [rush-feedback.md](rush-feedback.md) | No payer brings a batch forward, and a rush is braked by what the aggregator hears | Yes. The median did not move |
 | [twice-the-trade.md](twice-the-trade.md) | No order joins a queue twice, and twins are answered by a seal | Yes. Batches between markets are not built |
 | [evidence.md](evidence.md) | What proving takings costs, and what did not make it cheaper | Its wait for a rush gave way to the next row |
 | [hard-valleys.md](hard-valleys.md) | Proofs of takings wait for airtime, stray hamlets get tiny wards, and the gap among dry relays backs off | Yes. One forked valley still has too little room |

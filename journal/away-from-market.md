@@ -85,4 +85,26 @@ The founding guide's valley, with two villages, was then planned at six sizes to
 | **25 s** | 30 to 41 s | 48 to 64 s | 37 to 186 s | 316, 372, 425 and 504 s |
 
 We took the longest with which both valleys meet the plan's aims. **It costs `burst` its tail,** in four runs of eight against one. The figures above this section are for 75 s.
-An interval that follows the ward's airtime, as at a market, should give both.
+
+## One controller
+
+The constant was not the fault. A batch left an interval *after the last*, and a spot has a payer every 50 s, so most still went alone. The ward then ran down to 3 s, where it rests for minutes.
+A shared batch also waited 12 s, on average, for receipts to be read out by payees who could not have heard it.
+
+Geometric means of `burst` with stand-in signatures, in valleys 1 to 8 and 31 to 86. The design was chosen on these runs. The second row has only the first 32, where the first row is 30 / 117 / 221 s.
+
+| each row adds to the one before | p50 / p90 / the last, s | relay ms each | runs over two minutes | over five |
+|---|--:|--:|--:|--:|
+| Before | 28 / 95 / 185 | 1,647 | 37 of 64 | 25 |
+| The batch is shown at once | 23 / 95 / 179 | 1,674 | 19 of 32 | 11 |
+| A payer with company gathers for the ward's interval, from now | 27 / 45 / 74 | 1,235 | 10 of 64 | 4 |
+| One neighbour is company enough, and only a market saves less after a rush | 30 / 48 / 69 | 1,176 | 7 | 1 |
+| **Time since the last batch counts, as far as the relays are idle** | 28 / 49 / 70 | 1,230 | 6 | 3 |
+
+The last row is for a quiet market, whose payers would otherwise all wait 26 s for nobody. An interval that also grows with the scarcity in earshot saved a further sixth of the airtime, and took 34 / 71 / 97 s.
+Gathering from now without showing at once took 33 / 56 / 87 s.
+
+**Wages are the same,** run for run: 145 s for the last, and six of twelve within two minutes. One payer has no company.
+
+**Dues are still not mended.** An hour after the last was keyed in, 1,332 of 3,999 had arrived, for 1,088. Three quarters of the mean wait comes after the certificate, on its way to the one payee. The busiest ten relays lacked airtime
+for a payment 85% of the time, and the treasurer's handset used 94% of its own, on receipts and acks. No interval mends that: a spot has ten payers only in half an hour.
