@@ -69,6 +69,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [unsigned.md](unsigned.md) | Why the slowest payments were unsigned, and an aggregator's own order when it leaves | Yes. Most had no money yet, and the aim is not met |
 | [one-channel.md](one-channel.md) | A narrow band has a slower line, at a fixed pace | Yes. The aim is not met |
 | [storms.md](storms.md), [dry-wards.md](dry-wards.md), [market-storms.md](market-storms.md) | In that order: what gives way when faults leave relays with no airtime | Yes. A storm can still jam a market |
+| [ward-collapse.md](ward-collapse.md) | A dry ward collects one batch's votes at a time, and backs off from relays that cannot ack | Yes. A failure still costs hours |
 | [pacing.md](pacing.md) | Each ward is paced by its own queue, and a small market spends its spare airtime | Yes |
 | [late-payments.md](late-payments.md) | A payment finishes without its payer | Yes |
 | [growth.md](growth.md) | Four valleys end to end | A measurement. Payments between markets are still slow |
