@@ -104,6 +104,9 @@ Geometric means of `burst` with stand-in signatures, in valleys 1 to 8 and 31 to
 The last row is for a quiet market, whose payers would otherwise all wait 26 s for nobody. An interval that also grows with the scarcity in earshot saved a further sixth of the airtime, and took 34 / 71 / 97 s.
 Gathering from now without showing at once took 33 / 56 / 87 s.
 
+**It costs an ordinary day a little.** In one run of valley 14, 588 payments took 7 / 18 / 52 s, for 7 / 13 / 27. Their mean went from 11.0 to 12.5 s, of which 1.0 was offering and gathering. That run also has
+[the changes for a rush](rush-feedback.md).
+
 **Wages are the same,** run for run: 145 s for the last, and six of twelve within two minutes. One payer has no company.
 
 **Dues are still not mended.** An hour after the last was keyed in, 1,332 of 3,999 had arrived, for 1,088. Three quarters of the mean wait comes after the certificate, on its way to the one payee. The busiest ten relays lacked airtime
