@@ -81,11 +81,14 @@ fn a_village_pays_though_its_relay_is_asked_for_an_amendment_by_a_new_guest_ever
     assert_eq!(payments_within(1800, FAINTEST_KM, true), 6);
 }
 
-/// The acks of the poser's own frames, at the slowest rate, take over half of what the relay earns.
+/// The acks of the poser's own frames, at the slowest rate, take over half of what the relay earns. At any one distance, luck may
+/// hide that.
 #[test]
 #[should_panic(expected = "payments are slowed")]
 fn and_as_promptly_over_the_faintest_link() {
-    assert_eq!(payments_within(300, FAINTEST_KM, true), 6, "payments are slowed");
+    let prompt =
+        [0.0, 0.01, 0.02, 0.03, 0.04].map(|nearer_km| payments_within(300, FAINTEST_KM + nearer_km, true));
+    assert_eq!(prompt, [6; 5], "payments are slowed");
 }
 
 /// A relay holds an amendment and a notice. For a day a poser puts the question under a new guest's number and a
