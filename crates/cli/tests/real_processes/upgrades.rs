@@ -112,7 +112,7 @@ impl Exchange {
 /// Ann's payment to Cat is certified and undelivered. Bob's three have four votes, and Eve's is signed and has none.
 #[test]
 fn each_payment_that_a_release_left_half_done_is_made_once() {
-    for archive in ["2-market", "12-market", "13-market", "14-market", "15-market"] {
+    for archive in ["2-market", "12-market", "13-market", "14-market", "15-market", "16-market"] {
         let exchange = Exchange::resume(archive);
         let changes = [
             ("ann", "ann", 1570),
@@ -143,7 +143,7 @@ fn an_account_pays_on_past_a_bypass_of_format_12() {
 /// Eve's handset was recovered after the first closing, and knows her takings only as a sum.
 #[test]
 fn takings_in_books_that_were_closed_under_a_false_date_can_be_spent() {
-    for archive in ["12-closings", "13-closings", "14-closings", "15-closings"] {
+    for archive in ["12-closings", "13-closings", "14-closings", "15-closings", "16-closings"] {
         let exchange = Exchange::resume(archive);
         exchange.comes_to_rest("farm", "eve", 700);
         succeeds(&mut exchange.as_member("farm", "eve", &["pay", "bob", "7", "--wait"]));

@@ -12,8 +12,9 @@ use tempfile::TempDir;
 
 use crate::support::{rows_of, start, unpack};
 
-/// Fields that tell of the running process, and not of what was saved. `unlisted` follows from the balance and the lines.
-const VOLATILE: [&str; 6] = ["unlisted", "now_s", "clock", "awaited", "outdated", "on_its_way"];
+/// Fields that tell of the running process, and not of what was saved. `unlisted` follows from the balance and the lines,
+/// and `local_time` from a line's saved time and the clock's setting, which [`Exchange::folder`] replaces.
+const VOLATILE: [&str; 7] = ["unlisted", "local_time", "now_s", "clock", "awaited", "outdated", "on_its_way"];
 
 pub struct Exchange {
     files: TempDir,
@@ -157,11 +158,18 @@ async fn a_market_and_closed_books_of_format_15_open_whole() {
     }
 }
 
+#[tokio::test]
+async fn a_market_and_closed_books_of_format_16_open_whole() {
+    for archive in ["16-market", "16-closings"] {
+        assert_it_opens_whole(archive).await;
+    }
+}
+
 /// A backup has no feed, and the account counts the feed's notices. An open sale may have been paid since, and the day may lack takings.
 #[tokio::test]
 async fn backups_of_a_till_and_a_household_from_each_release_restore_whole() {
     let mut losses = Vec::new();
-    for archive in ["2-market", "12-market", "13-market", "14-market", "15-market"] {
+    for archive in ["2-market", "12-market", "13-market", "14-market", "15-market", "16-market"] {
         // Its backups name no exchange. The statement has each of the payments.
         let exchange = Exchange { is_read_only: archive == "2-market", ..Exchange::unpack(archive) };
         let is_wanted = |path: &str| {

@@ -17,7 +17,7 @@ use harrow_daemon::{
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-const LAST_RELEASED: u32 = 15;
+const LAST_RELEASED: u32 = 16;
 pub const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
 
 /// The witness's log of certificates.
