@@ -28,3 +28,9 @@ Both wards waited as [the manual](../docs/relay-setup.md#a-ward-that-waits) says
 
 That second visit also serves a relay that finds only after the first that it was put back, as in 930205 and 930909 with stand-in signatures at `f7c9018e`.
 They still vouch only where fewer than three seats are awake and fewer than six have their records.
+
+## A later storm: a text was given up
+
+`--deaths --rivals --marks` 324, at `3c67b344`. A recovered handset restarted before its takeover was certified, so its first six texts had no tenure. The seventh had that takeover's. None had arrived when the handset was put back, and took over again.
+The recipient stored the six under the speaker's new tenure, and then turned the seventh down as overtaken. A text with no tenure is now stored under that of the next which has one. No frame or row changes.
+A proof names 16 runs, so the old fault is left where a handset has restarted 16 times in one takeover, writing to that reader each time.

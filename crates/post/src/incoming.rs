@@ -286,8 +286,7 @@ impl Incoming {
             let origin = Origin { author: run.life, position: listening.next };
             // A repeat was first written at some earlier time, so it leaves the record of their order as it is.
             if !key.is_some_and(|key| self.keys.contains(&key)) {
-                let tenure =
-                    listening.standing.tenure_at(origin.position).unwrap_or(listening.standing.tenure);
+                let tenure = listening.standing.tenure_at_most(origin.position).max(self.reached.highest());
                 self.reached.note(&listening.lineage, origin.position, tenure, self.tenure);
                 let late_by = age.map(|age| age + now.since(heard_at)).filter(|&it| it >= LATE_ARRIVAL);
                 self.arrived.push(Arrival { origin, tenure, body, late_by });

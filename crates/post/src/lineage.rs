@@ -107,4 +107,10 @@ impl Standing {
     pub fn tenure_at(&self, position: u64) -> Option<Tenure> {
         self.earlier.iter().find(|(end, _)| position < *end).map_or(Some(self.tenure), |(_, tenure)| *tenure)
     }
+
+    /// A text with no tenure was written before the next that has one, and must not come to outrank that.
+    pub fn tenure_at_most(&self, position: u64) -> Tenure {
+        let mut from_there = self.earlier.iter().filter(|(end, _)| position < *end);
+        from_there.find_map(|(_, tenure)| *tenure).unwrap_or(self.tenure)
+    }
 }

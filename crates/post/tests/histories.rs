@@ -272,6 +272,20 @@ fn a_text_from_before_a_takeover_and_a_restart_is_held_if_its_reader_has_heard_a
     }
 }
 
+#[test]
+fn a_text_with_no_tenure_does_not_overtake_the_next_after_a_second_takeover() {
+    for mut valley in valleys() {
+        valley.go_blank(ANN);
+        valley.set_tenancy(ANN, Tenancy::TakingOver);
+        valley.write(ANN, BOB, "One");
+        valley.restart(ANN);
+        valley.write(ANN, BOB, "Two");
+        valley.take_air();
+        valley.take_over(ANN);
+        assert_eq!(shown(&mut valley), ["One", "Two"]);
+    }
+}
+
 /// She set this handset up out of reach, wrote on it, and lost it. It was still on when another had replaced it.
 #[test]
 fn so_is_one_from_before_the_handset_learned_of_that_replacement_and_a_later_text_is_not() {
