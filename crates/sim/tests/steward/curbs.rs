@@ -113,22 +113,6 @@ fn a_freeze_stops_payments_within_five_minutes_behind_a_hundred_admissions() {
     });
 }
 
-/// The second is decided in a run of its own, and the desk lacks the airtime for a second page to each witness.
-#[test]
-fn two_freezes_that_are_keyed_in_together_reach_every_witness_in_two_minutes_behind_a_hundred_admissions() {
-    let day = SignUpDay::new(18, 100);
-    let is_fellow =
-        |&it: &MemberId| it != day.far && it != STEWARD && *day.founded.charter.witnesses(it) == day.seats();
-    let fellow = day.founded.charter.directory().map(|(id, _)| id).find(is_fellow).unwrap();
-    let (scenario, at) = (day.scenario([]), day.curbed_at);
-    let freezes = [(at, day.freeze(true)), (at + 1, Change::Freeze { member: fellow, is_frozen: true })];
-    let simulation = play(&scenario, &day.tasks(&scenario, freezes), at + 120);
-    assert_eq!(
-        day.charters(&simulation).map(|it| [it.is_frozen(day.far), it.is_frozen(fellow)]),
-        [[true; 2]; 7]
-    );
-}
-
 #[test]
 fn a_lower_limit_holds_within_five_minutes_behind_admissions() {
     let day = SignUpDay::new(18, 40);

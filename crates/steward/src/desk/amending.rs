@@ -173,14 +173,7 @@ impl Desk {
             reader.gossip.call(Address::Relay(relay), turn.now);
         }
         let urgent_curb = charter.curb_of(amendment).filter(|&it| self.reports.is_expedited(it));
-        if let Some(curb) = urgent_curb {
-            let draft = self.queue.draft(charter);
-            let later =
-                draft.amendments().iter().skip(amendment.number as usize).filter_map(|it| draft.curb_of(it));
-            let awaiting =
-                later.filter(|&it| self.reports.is_expedited(it)).flat_map(|it| *draft.witnesses(it.member));
-            self.reports.expedite(turn, curb, &Vec::from_iter(awaiting));
-        }
+        urgent_curb.into_iter().for_each(|curb| self.reports.expedite(turn, curb));
         for handset in
             handsets_concerned(&amendment.change, charter).into_iter().filter(|&it| it != self.handset)
         {

@@ -28,8 +28,6 @@ const FIRST_PACE: Duration = Duration::from_secs(60);
 const ASKED_PACE: Duration = Duration::from_secs(2);
 /// Time for an amendment to cross a ward.
 const SPREADING: Duration = Duration::from_secs(25);
-/// The longest that a curb waits for the next to be decided.
-const NEXT_CURB_WAIT: Duration = Duration::from_secs(25);
 const AGAIN: Backoff = Backoff::secs(40, 3600);
 /// A relay that still lags at this many askings has been passed over by the gossip.
 const OVERDUE_TRIES: u32 = 4;
@@ -60,8 +58,6 @@ struct Round {
     queued_until: Time,
     /// Why that was asked.
     queued_for: Need,
-    /// The next question waits no longer than this for further curbs, however many follow.
-    held_until: Option<Time>,
     /// Since the desk started.
     has_answered: bool,
 }
@@ -120,17 +116,10 @@ impl Reports {
         }
     }
 
-    /// Asks the witnesses whom a curb concerns at once, now that it is decided. One that is `awaiting` another is sent both
-    /// on one page, since the desk may not have the airtime for two.
-    pub fn expedite(&mut self, turn: &Turn, curb: Curb, awaiting: &[RelayId]) {
+    /// Asks the witnesses whom a curb concerns at once, now that it is decided.
+    pub fn expedite(&mut self, turn: &Turn, curb: Curb) {
         self.rests_until = turn.now;
-        for &seat in turn.charter.witnesses(curb.member) {
-            self.ask_by(seat, turn.now);
-            if awaiting.contains(&seat) {
-                let round = &mut self.rounds[seat.index()];
-                round.due = *round.held_until.get_or_insert(turn.now + NEXT_CURB_WAIT);
-            }
-        }
+        turn.charter.witnesses(curb.member).iter().for_each(|&seat| self.ask_by(seat, turn.now));
     }
 
     pub fn is_expedited(&self, curb: Curb) -> bool {
@@ -294,7 +283,6 @@ impl Reports {
                 Urgency::Payment
             };
             round.open.push_back((asker.ask(turn, relay, question, urgency), turn.date()));
-            round.held_until = None;
             let was_in_vain = round.is_awaited && tries > round.in_vain;
             round.in_vain += u32::from(is_prompt && is_in_touch && was_in_vain);
             round.open.drain(..round.open.len().saturating_sub(OPEN_MAX));
