@@ -21,7 +21,11 @@ None was tried. A curb's question should pass the amendments in the radio's queu
 With [one ward deciding the log](../one-ward-decides.md) a freeze waits for one run at most, but that does not end this: 3 of 4 plays still broke it at speed 600, and one at speed 50 kept it.
 
 Before 0.6.0, at speed 50 on a busy machine, the second of two freezes was late in 3 of 5 plays with a restart of the relays and 3 of 5 without, and the first in 2 of 10. So no restart loses a curb.
-The second is decided in a run of its own, and so costs a second page to each witness. Holding a page back while another curb waits to be decided has not been tried.
+The second is decided in a run of its own, and so costs a second page to each witness.
+
+Holding a page back, for 25 s at most, while another curb waits to be decided was tried and taken out ("Send two curbs that are keyed in together on one page"). In the simulator, behind 100 admissions,
+all seven witnesses held both freezes within a minute where the second had taken six, and the desk sent 27 frames for 39. On real processes at speed 50 the *first* freeze was late in 3 of 4 plays.
+The machine had a load of 200 on 32 cores, and there was no control beside them, so the hold may or may not be the cause. It should be played again on a quiet machine.
 
 ## Tests
 None in CI. Play that story with `--speed 600`.
