@@ -182,6 +182,20 @@ fn a_chain_is_paid_only_as_far_as_the_money_goes() {
 }
 
 #[test]
+fn an_order_that_is_chained_to_a_claim_gets_no_vote_and_stops_no_witness() {
+    let mut exchange = Exchange::new();
+    for seq in [0, 5] {
+        let submission = chain(&exchange, &[claim(seq, 1, 7), order(ANN, seq + 1, CAT, 1)]);
+        exchange.say(handset(ANN), exchange.witnesses(ANN)[0], Message::Submit { submission });
+        exchange.wait_s(30);
+    }
+    assert_eq!(exchange.audit().payments, 0);
+    let request = exchange.pay(BEN, ANN, 2);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
 fn a_vote_in_a_chain_locks_its_number_once_the_one_before_is_settled() {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(ANN));

@@ -220,6 +220,8 @@ impl Locks {
                     .and_then(|()| open.lock.vote(round, order, submission.is_cleared(place.into()))),
                 Some(_) if order.seq < next => Err(Objection::Settled),
                 Some(_) if objections.contains_key(&(place - 1)) => Err(Objection::Behind),
+                // A claim takes no number, and has not been weighed yet.
+                Some(before) if before.is_claim() => Err(Objection::Behind),
                 Some(_) => {
                     let chain = &batch.orders[usize::from(place) - (order.seq - next) as usize..place.into()];
                     admits(chain).and(may_vote).and_then(|()| open.vote_ahead(order, reference))
