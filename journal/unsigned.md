@@ -59,11 +59,22 @@ In a village whose relay had a queue of texts it also waited five minutes to sen
 | `real-day` 15, to 15:00 or 15:17 | such batches | from leaving to the certificate's first broadcast, mean | funded payments over an hour | the day's p99 |
 |---|--:|--:|--:|--:|
 | Before | 38 | 289 s | 21 | 273 s |
-| Both mended, with the first trial below | 42 | 65 s | 8 | 319 s |
+| Both mended, with the first two trials below | 42 | 65 s | 8 | 319 s |
 | With all three trials | 43 | 73 s | 11 | 539 s |
 
 Four small batches make most of the 289 s: without them it is about 70 s. The p99 is set by how dry the rush leaves the relays. The runs' mean waits agree until the rush, and part there.
-`real-day` 16 gave 664 s with all three trials, against 261 s before, with two wards' relays dry for half an hour. We read that as luck, and did not prove it.
+`real-day` 16 gave 664 s with all three trials, against 261 s before, with two wards slow for half an hour after the rush.
+
+To tell luck from harm, `real-day` 15 was played to 09:50 several times on each build. These are the least and the most:
+
+| | runs | p90 | p99 | mean wait for votes |
+|---|--:|--:|--:|--:|
+| Before, four lucks of the day's own seed | 4 | 122 to 130 s | 345 to 470 s | 5.7 to 6.2 s |
+| Before, three other seeds | 3 | 127 to 167 s | 305 to 575 s | 5.1 to 6.9 s |
+| The changes on this page that stayed, on those seeds | 3 | 123 to 196 s | 311 to 694 s | 4.9 to 9.2 s |
+| `e725554c`, with others' changes too, four lucks of the day's own seed | 4 | 131 to 152 s | 413 to 572 s | 7.1 to 8.9 s |
+
+So no gain in the p99 is shown, and no harm. The last row is worse than the first, but mostly within what seeds alone give. Its slower votes were not traced.
 
 | tried, and taken out | |
 |---|---|
