@@ -86,9 +86,10 @@ fn a_village_pays_though_its_relay_is_asked_for_an_amendment_by_a_new_guest_ever
 #[test]
 #[should_panic(expected = "payments are slowed")]
 fn and_as_promptly_over_the_faintest_link() {
-    let prompt =
-        [0.0, 0.01, 0.02, 0.03, 0.04].map(|nearer_km| payments_within(300, FAINTEST_KM + nearer_km, true));
-    assert_eq!(prompt, [6; 5], "payments are slowed");
+    for step in 0..20 {
+        let x_km = FAINTEST_KM + 0.0025 * f64::from(step);
+        assert_eq!(payments_within(300, x_km, true), 6, "payments are slowed at {x_km} km");
+    }
 }
 
 /// A relay holds an amendment and a notice. For a day a poser puts the question under a new guest's number and a
