@@ -33,6 +33,16 @@ fn and_where_nodes_keep_marks() {
     );
 }
 
+/// In each, a payment by or to the leaver stays pending for hours, which holds the leaving up.
+#[test]
+#[should_panic(expected = "a member who is leaving has left if")]
+fn a_member_at_zero_has_left_by_the_end_of_a_storms_peace() {
+    let cold = |seed| Trial::draw_cold(seed, Business::Growing).with_marks();
+    for trial in [Trial::draw_for(273, Business::Growing, None), cold(97), cold(420)] {
+        assert_eq!(trial.play(()).failures, [""; 0]);
+    }
+}
+
 /// A second device claims before it signs. So among honest witnesses it finds a half-done order, and takes it to a later
 /// round. Liars can hide that order from it.
 #[test]
