@@ -1,6 +1,6 @@
 # Fuzzing
 
-`fuzz/run` runs libFuzzer targets, with overflow checks and assertions on. The first seven have found no panic, hang or failed round trip. [One of the later six](#the-readers-of-060) has.
+`fuzz/run` runs libFuzzer targets, with overflow checks and assertions on. Until [0.6.0](#the-readers-of-060) they had found no panic, hang or failed round trip.
 
 | target | what hears the input | inputs | edges | inputs a second |
 |---|---|--:|--:|--:|
@@ -52,6 +52,14 @@ Each reader that was added after `4d874f1c`, and what feeds it:
 | Charter files, closure and candidacy slips, dates, stalls' requests, and seven new forms | `client` |
 | The mark's memory, the airtime log, every other saved row, and the migration from format 15 | `disks`, new. It changes one row of a kept market's disk, and starts the node |
 
-`disks` found a panic within a minute: a saved delivery whose own order named an unlisted member, though its certificate did not. The row is now refused as damaged.
+At `3c67b344` each target ran for two minutes of a busy core, and `ledger` and `disks` for five more. That is 99 inputs for `samples`, 70,000 to 350,000 for the slower ones, and one to ten million for the rest,
+so far less than the earlier runs. With the runs before it, four panics were found:
+
+| target | input | now |
+|---|---|---|
+| `ledger` | A signed batch in which an order is chained to a claim at a later number. **Any member could stop their witnesses so,** in 0.5.0 too | The order is turned down, with a story and a planted bug. The target has not run on the mended code |
+| `disks` | A saved delivery whose own order names an unlisted member | Refused as damaged |
+| `disks` | A saved vote of an eighth or later seat | Refused as damaged |
+| `disks` | A saved delivery whose certificate names a ward that the charter lacks (`070200000000002300000004000000000000002300000004`) | **Open.** Each loader checks a certificate's members, and none its ward. One check of the whole batch should serve them all |
 
 **Not fuzzed:** the pocket handset's exchange file past its hash, the handler that turns a pay sheet's rows into payments, a backup's envelope, the encrypted records of idempotency keys, and the SX1262's replies.
