@@ -12,6 +12,9 @@ use crate::Boot;
 
 /// With its date by radio, if that was known.
 const RESERVATION: Table<(), (Reservation, Option<Time>)> = run_table(RunTable::Airtime);
+/// How far a clock and the date may differ on an outage: a frame opens within a minute of its date, and crystals drift.
+const DATE_ERROR: Duration = Duration::from_secs(60);
+const DRIFT_DIVISOR: u32 = 1000;
 
 pub struct AirtimeLog {
     /// Until the relays' date has been heard.
@@ -45,11 +48,15 @@ impl AirtimeLog {
         Ok(Self { outage })
     }
 
-    /// A radio earns airtime while it is off, but only for as long as both its own clock and the relays' date say.
+    /// A radio earns airtime while it is off, but only if its own clock and the relays' date agree on how long that was.
+    /// If they differ, even the shorter may be too long: a clock can be set, and a recording can give an old date.
     pub fn heed_date(&mut self, now: Time, mesh: &mut Mesh) {
         if let Some(outage) = self.outage.take_if(|_| mesh.independent_date(now).is_some()) {
             let by_date = mesh.date(outage.ended_at).since(outage.began_on);
-            mesh.duty().note_outage(outage.length.min(by_date));
+            let shorter = outage.length.min(by_date);
+            if outage.length.abs_diff(by_date) <= DATE_ERROR + shorter / DRIFT_DIVISOR {
+                mesh.duty().note_outage(shorter);
+            }
         }
     }
 

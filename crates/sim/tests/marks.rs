@@ -1,22 +1,32 @@
 //! Restarts of nodes that keep a mark beside their clocks, and of the same nodes without.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use harrow_base::disk::Table;
-use harrow_base::duty::Reservation;
-use harrow_base::{Duration, Time};
+use harrow_base::disk::{Disk, Table};
+use harrow_base::duty::{Duty, Reservation};
+use harrow_base::radio::{Command, Heard};
+use harrow_base::{Dice, Duration, Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::signature::Pairings;
+use harrow_charter::{MemberId, RelayId};
+use harrow_mesh::{Mesh, Role};
 use harrow_node::continuity::{RunTable, run_table};
+use harrow_node::{Atlas, Boot, Handset, Node};
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::fates::{Fate, Fates};
 use harrow_scenario::{Draft, NodeId, Scenario, promises};
 use harrow_sim::mischief::Mischief;
+use harrow_sim::swarm::{Business, Trial};
 use harrow_sim::{Happening, Run, Simulation, Watcher};
+use rand::SeedableRng;
 
 const HAMLET: Recipe =
     Recipe { relays: 7, handsets: 3, members: 3, payments: 0, texts: 0, faults: 0, ..Recipe::HAMLET };
 const MINUTE: f64 = 60.0;
 const HOUR: f64 = 3600.0;
+const LOG: Table<(), (Reservation, Option<Time>)> = run_table(RunTable::Airtime);
 
 const OFF: fn(String) -> Verb = |node| Verb::Off { node };
 const ON: fn(String) -> Verb = |node| Verb::On { node };
@@ -130,7 +140,6 @@ struct Dated(BTreeSet<NodeId>);
 
 impl Watcher for Dated {
     fn watch(&mut self, _: Time, node: Option<NodeId>, happening: Happening) {
-        const LOG: Table<(), (Reservation, Option<Time>)> = run_table(RunTable::Airtime);
         let Happening::Saved(writes) = happening else { return };
         let mut rows = writes.0.iter().filter_map(|(key, value)| LOG.read(key, value.as_ref()?).unwrap());
         self.0.extend(node.filter(|it| it.index() < 7 && rows.any(|(_, (_, date))| date.is_some())));
@@ -144,6 +153,52 @@ fn the_most_senior_relay_earns_no_airtime_for_an_outage() {
     let mut dated = Dated::default();
     Simulation::new(&scenario, Mischief::none_with_marks(&scenario), &mut dated).finish();
     assert_eq!(dated.0.len(), 6);
+}
+
+/// What a handset that was dry may send once it has resumed and heard a beacon. Its last reservation is so many seconds
+/// old by its own clock, and so many by the date that was saved with it.
+fn airtime_after_outage(by_clock: u64, by_date: u64) -> Duration {
+    let scenario = Scenario::found(&HAMLET.draw(1)).unwrap();
+    let (atlas, node) = (Arc::new(Atlas::new(scenario.charter.clone())), scenario.handset_of(MemberId(0)));
+    let (band, start, mut disk) = (&scenario.charter.band, scenario.clock_at_start, Disk::new());
+    let [reserved_at, date] = [by_clock, by_date].map(|seconds| start - Duration::from_secs(seconds));
+    let mut dry = Duty::new(band, Start::Restart, reserved_at);
+    dry.reserve(reserved_at, Duration::ZERO);
+    scenario.set_up(node).apply_to(&mut disk);
+    LOG.insert(&mut disk, &(), &(dry.take_reservation().unwrap(), Some(date)));
+
+    let role = Role::Relay { id: RelayId(0), secret: Secret::from_seed(&scenario.relay_seed(RelayId(0))) };
+    let mut relay = Mesh::new(atlas.clone(), role, Start::Founding, Dice::seed_from_u64(0), start);
+    let mut now = start;
+    let beacon = loop {
+        match relay.poll_radio(now) {
+            Some(Command::Send(frame)) => break frame,
+            _ => now = relay.poll_timeout().expect("a beacon is due"),
+        }
+    };
+    now += band.time_on_air(beacon.tuning.sf, beacon.bytes.len());
+
+    let verifier = Arc::new(Pairings);
+    let boot = Boot { atlas, verifier, disk: &disk, start: Start::Resume, entropy: [0; 32], now };
+    let mut handset = Handset::new(boot, scenario.owner(node).unwrap()).unwrap();
+    handset.handle_frame(now, Heard { bytes: &beacon.bytes, tuning: beacon.tuning, snr_db: 10.0 });
+    while handset.poll_output(now).is_some() {}
+    assert!(handset.mesh().independent_date(now).is_some());
+    handset.mesh().reserve(now)
+}
+
+/// A recording can give a handset an old date, so the date alone is no proof that time has passed.
+#[test]
+fn an_outage_earns_airtime_only_if_the_clock_and_the_date_agree_on_it() {
+    assert!(airtime_after_outage(3000, 3002) > Duration::from_secs(10));
+    assert_eq!(airtime_after_outage(80_000, 350), Duration::ZERO);
+    assert_eq!(airtime_after_outage(350, 80_000), Duration::ZERO);
+}
+
+/// A handset loses the date, takes an old one, and then has its clock put right.
+#[test]
+fn a_radio_whose_clock_is_put_right_keeps_to_its_duty_cycle() {
+    assert_eq!(Trial::draw_for(263, Business::Growing, None).with_marks().play(()).failures, [""; 0]);
 }
 
 /// A market of 300 trades, and one stall takes as much as the main job's busiest. Its battery is out for 15 minutes.
