@@ -16,6 +16,7 @@ A resumed start is a pause. Everything that is safe across a pause is then safe,
 | The whole airtime log, 180 entries | One number, the headroom, bounds every trailing span. It loses what falls out of the window in the next hour: a radio that was dry gets 21.6 s in it, and not 36 |
 | Crediting the outage by the clock | A clock that is set forward would break the law. It takes the less of the clock's and the relays' word. That was not enough at first: the most senior relay's juniors followed its clock, and so bore it out. Only a senior's word now counts |
 | The less of the clock's and the date's word, however far apart | A clock that has been set is no witness. In `swarm --seeds 263 --growth --marks` a handset with a lost clock took a date 896 s old from a recording. Its clock was put right, it earned 5.4 s for an outage of 32 s, and the medium refused 47 frames. The two must now agree |
+| The first senior's word on the date | In `swarm --seeds 250 --growth --cold --marks` a relay's clock was put forward by just as much as a senior lied, and it earned a whole burst before it had weighed the four other answers. It now waits for them, and needs a majority of at least two: with one, a liar that alone heard the question still did it. So a relay with one neighbour earns nothing for an outage |
 | Finding the clock's RAM by itself | A part that is missed at one boot would keep a stale mark, which an image could match. It is a setting, and a node that cannot write it stops |
 | A resumed handset that asks nothing at all | Landed, and wrong. A lost handset that was found and put on charge acked its replacement's texts until somebody looked at it. It now asks one witness after every start but its first |
 | Keeping a balance *checked* across a resumed start | A lost handset that is switched on would show its old balance as checked. It is checked when it is looked at |

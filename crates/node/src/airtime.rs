@@ -51,7 +51,8 @@ impl AirtimeLog {
     /// A radio earns airtime while it is off, but only if its own clock and the relays' date agree on how long that was.
     /// If they differ, even the shorter may be too long: a clock can be set, and a recording can give an old date.
     pub fn heed_date(&mut self, now: Time, mesh: &mut Mesh) {
-        if let Some(outage) = self.outage.take_if(|_| mesh.independent_date(now).is_some()) {
+        let has_date = |_: &mut _| mesh.independent_date(now).is_some() && mesh.is_date_settled();
+        if let Some(outage) = self.outage.take_if(has_date) {
             let by_date = mesh.date(outage.ended_at).since(outage.began_on);
             let shorter = outage.length.min(by_date);
             if outage.length.abs_diff(by_date) <= DATE_ERROR + shorter / DRIFT_DIVISOR {

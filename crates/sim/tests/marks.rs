@@ -17,7 +17,7 @@ use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::fates::{Fate, Fates};
 use harrow_scenario::{Draft, NodeId, Scenario, promises};
-use harrow_sim::mischief::Mischief;
+use harrow_sim::mischief::{Mischief, Prank};
 use harrow_sim::swarm::{Business, Trial};
 use harrow_sim::{Happening, Run, Simulation, Watcher};
 use rand::SeedableRng;
@@ -199,6 +199,50 @@ fn an_outage_earns_airtime_only_if_the_clock_and_the_date_agree_on_it() {
 #[test]
 fn a_radio_whose_clock_is_put_right_keeps_to_its_duty_cycle() {
     assert_eq!(Trial::draw_for(263, Business::Growing, None).with_marks().play(()).failures, [""; 0]);
+}
+
+/// A relay's clock is put forward, and a senior lies by just as much.
+#[test]
+fn and_so_does_one_whose_false_clock_a_liar_bears_out() {
+    assert_eq!(Trial::draw_cold(250, Business::Growing).with_marks().play(()).failures, [""; 0]);
+}
+
+/// The most headroom that any relay's airtime log has shown, in microseconds.
+#[derive(Default)]
+struct Richest(u64);
+
+impl Watcher for Richest {
+    fn watch(&mut self, _: Time, node: Option<NodeId>, happening: Happening) {
+        type Fields = (Time, u64, u64);
+        const FIELDS: Table<(), (Fields, Option<Time>)> = run_table(RunTable::Airtime);
+        let Happening::Saved(writes) = happening else { return };
+        let rows = writes.0.iter().filter_map(|(key, value)| FIELDS.read(key, value.as_ref()?).unwrap());
+        let relays = rows.filter(|_| node.is_some_and(|it| it.index() < 7));
+        self.0 = relays.map(|(_, ((_, headroom_us, _), _))| headroom_us).fold(self.0, u64::max);
+    }
+}
+
+/// All start with no airtime, and earn 6 ms a second.
+#[test]
+fn one_lying_relay_cannot_bear_out_an_outage_against_the_others() {
+    const DAY_S: i32 = 86_400;
+    let scenario = Scenario::found(&Recipe { payments: 30, ..HAMLET }.draw(1)).unwrap();
+    let (restart, end) = (Time::from_secs(900), Time::from_secs(1500));
+    for (liar, victim) in (0..7).flat_map(|liar| (1..7).map(move |step| (liar, (liar + step) % 7))) {
+        let mut mischief = Mischief::none_with_marks(&scenario);
+        mischief.pranks.extend([
+            (Time::ZERO, NodeId(liar), Prank::LieAboutTime(DAY_S)),
+            (restart, NodeId(victim), Prank::Skew(DAY_S)),
+            (restart, NodeId(victim), Prank::Reboot),
+        ]);
+        let mut richest = Richest::default();
+        let mut simulation = Simulation::new(&scenario, mischief, &mut richest);
+        while simulation.now() < end {
+            simulation.advance();
+        }
+        drop(simulation);
+        assert!((1..=6000 * end.as_secs()).contains(&richest.0), "r{liar} to r{victim}: {} us", richest.0);
+    }
 }
 
 /// A market of 300 trades, and one stall takes as much as the main job's busiest. Its battery is out for 15 minutes.
