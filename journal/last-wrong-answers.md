@@ -34,3 +34,12 @@ They still vouch only where fewer than three seats are awake and fewer than six 
 `--deaths --rivals --marks` 324, at `3c67b344`. A recovered handset restarted before its takeover was certified, so its first six texts had no tenure. The seventh had that takeover's. None had arrived when the handset was put back, and took over again.
 The recipient stored the six under the speaker's new tenure, and then turned the seventh down as overtaken. A text with no tenure is now stored under that of the next which has one. No frame or row changes.
 A proof names 16 runs, so the old fault is left where a handset has restarted 16 times in one takeover, writing to that reader each time.
+
+## Two storms with cheats
+
+Both at `3c67b344`. Neither moves money wrongly, and neither was mended.
+
+| `--splits` | what happened | verdict |
+|---|---|---|
+| 495, with marks | A cheat deadlocked an account four to three, with a payment to a member who has no credit. That member's own payment can then be neither covered nor ruled out | A limit, in [safety.md](../docs/safety.md#with-a-stolen-key-or-more-than-two-faults). The storm's judge excuses that payee's unchecked balance, but not this |
+| 153 | The votes stood four to two. The seventh seat restarted, woke on two seats of each side, doubted both votes and took up the smaller. That made four to three. It still doubted the other, so it made no report, and the handset could not show the deadlock | An open bug. A wiped witness takes up neither of two rivals, and the same rule for a restart has not been tried |

@@ -199,6 +199,35 @@ fn after_a_power_cut_it_is_settled_with_no_keeper() {
     assert_eq!(exchange.outcome(request), Some(Completed), "it waits for keepers");
 }
 
+/// The seventh hears two seats of each side as it wakes, and may take up the vote of the smaller. See `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the restart has deadlocked the account")]
+fn a_split_of_four_to_two_is_settled_though_the_seventh_restarts() {
+    let (four, two) = (&[0, 1, 2, 3][..], &[4, 5][..]);
+    for (restarts, (for_ben, for_dan)) in itertools::iproduct!([false, true], [(four, two), (two, four)]) {
+        let mut exchange = split_between(for_ben, for_dan);
+        exchange.heal();
+        let away = [0, 1].map(|seat| exchange.pause(exchange.witnesses(ANN)[seat]));
+        restart(&mut exchange, if restarts { &[6] } else { &[] });
+        away.into_iter().for_each(|seat| exchange.resume(seat));
+        let request = pay_after_restarts(&mut exchange, &[]);
+        let is_paid = exchange.outcome(request) == Some(Completed);
+        assert!(is_paid || restarts, "it is not settled even with no restart");
+        assert!(is_paid, "the restart has deadlocked the account");
+    }
+}
+
+/// Nobody can rule out that two liars hide a certificate of the payment to Ben.
+#[test]
+fn a_payment_that_needs_a_deadlocked_taking_is_neither_paid_nor_refused() {
+    let mut exchange = split_between(&[0, 1, 2, 3], &[4, 5, 6]);
+    exchange.heal();
+    exchange.switch_on(handset(BEN));
+    let [beyond, within] = [LIMIT + 1, 1].map(|sum| exchange.pay(BEN, CAT, sum));
+    exchange.wait_s(6 * 3600);
+    assert_eq!([beyond, within].map(|it| exchange.outcome(it)), [None, Some(Completed)]);
+}
+
 /// The other three may have signed either.
 #[test]
 fn one_of_two_to_two_is_settled_on_their_keepers_word() {
