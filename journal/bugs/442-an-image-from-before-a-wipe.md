@@ -43,3 +43,6 @@ Acting on a thaw only once five hold it would cover that, but not a vote after a
 `harrow status` asks for the keepers, and the rest of the ward pays meanwhile. `a_power_cut_after_a_freeze_leaves_no_doubt` is now expected to fail. It, `nor_does_an_upgrade` and `nor_does_a_power_cut_after_a_lower_limit…` required the guess.
 Their successors demand the same ends once the keepers who are asked have vouched, and that the payment is not finished meanwhile.
 The story of bug [440](440-a-chained-vote-was-doubted-for-good.md) is such a case, so its payer waits again until three keepers have vouched. Its first test is now expected to fail, and both have successors with those keepers.
+
+The swarm draws the case in `--steward --cold` 120, where one seat lies. Three honest seats have voted for a thief's two orders when all seven restart, and a move overtakes them. The other three doubt those orders, and the new key's payment waits.
+So do the balance checks of the thief's two payees, and the refusal of a payment that one of them cannot afford. `a_robbed_member_pays_with_the_new_key…` is expected to fail, and the seed keeps every promise once the keepers who are asked have vouched.

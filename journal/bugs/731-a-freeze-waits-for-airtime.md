@@ -27,5 +27,9 @@ Holding a page back, for 25 s at most, while another curb waits to be decided wa
 all seven witnesses held both freezes within a minute where the second had taken six, and the desk sent 27 frames for 39. On real processes at speed 50 the *first* freeze was late in 3 of 4 plays.
 The machine had a load of 200 on 32 cores, and there was no control beside them, so the hold may or may not be the cause. It should be played again on a quiet machine.
 
+## In the swarm
+`--steward --cold --marks` 393 shows it at its worst. The freeze is keyed in at 2,552 s, behind a replacement and an admission, and is decided at 9,040 s. The desk then sends a frame of about 190 bytes every 50 s,
+the size of a proposal's pieces, and few of its pages of curbs. No witness holds a curb when the thief pays at 10,278 s, so none was shown in force. The desk is then put back to a backup, and the freeze reaches the witnesses' logs at about 14,000 s.
+
 ## Tests
-None in CI. Play that story with `--speed 600`.
+`a_desk_that_is_short_of_airtime…` in `sim/tests/swarm.rs` replays that seed, and is expected to fail. Play the story above with `--speed 600`.

@@ -289,3 +289,36 @@ fn a_payee_with_no_credit_can_soon_spend_a_payment_from_a_ward_with_dead_witness
     let failures = Trial::draw_with_deaths_and_rivals(1150).play(()).failures;
     assert!(failures.is_empty(), "{failures:?}");
 }
+
+/// The desk spends its airtime on repeats, and no witness has either curb when the probes come, two hours after the
+/// steward keyed them in. See bug 731 in `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "nothing is paid against a curb")]
+fn a_desk_that_is_short_of_airtime_has_its_curbs_heeded_within_two_hours() {
+    assert_eq!(Trial::draw_cold(393, Business::Keeping).with_marks().play(()).failures, [""; 0]);
+}
+
+/// In each a payer who has been held up for hours signs while the audit runs.
+#[test]
+fn an_audit_gives_the_balances_of_its_moment_though_payments_are_made_while_it_runs() {
+    assert_eq!(Trial::draw_cold(229, Business::Keeping).play(()).failures, [""; 0]);
+    assert_eq!(Trial::draw_cold(289, Business::Keeping).with_marks().play(()).failures, [""; 0]);
+}
+
+/// Three witnesses have voted for a thief's order when the power fails, and a move overtakes it. One seat lies.
+/// See bug 442 in `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "nothing stays pending (robbed-pays)")]
+fn a_robbed_member_pays_with_the_new_key_after_a_power_cut() {
+    assert_eq!(Trial::draw_cold(120, Business::Keeping).play(()).failures, [""; 0]);
+}
+
+#[test]
+fn the_robbed_member_does_once_keepers_have_vouched() {
+    let mut trial = Trial::draw_cold(120, Business::Keeping);
+    let scenario = &trial.scenario;
+    let sound = scenario.node_ids().filter(|&it| scenario.is_relay(it) && scenario.node(it).name != "r2");
+    trial.mischief.pranks.extend(sound.map(|relay| (Time::from_secs(18_000), relay, Prank::VouchIfInDoubt)));
+    trial.mischief.pranks.sort_by_key(|&(at, ..)| at);
+    assert_eq!(trial.play(()).failures, [""; 0]);
+}

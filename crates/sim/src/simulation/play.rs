@@ -6,8 +6,7 @@ use harrow_air::RadioId;
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Amount, Charter, RelayId};
-use harrow_node::Atlas;
-use harrow_node::Handset;
+use harrow_node::{Atlas, Handset, Node, Trouble};
 use harrow_scenario::{Action, NodeId, Part, Seen};
 use rand::Rng;
 
@@ -104,6 +103,7 @@ impl<W: Watcher> Simulation<'_, W> {
                 });
             }
             Prank::Vouch => self.vouch(id),
+            Prank::VouchIfInDoubt => self.vouch_if_in_doubt(id),
             Prank::Refit => self.refit(id),
             Prank::Sell(offer) => self.sell(id, offer),
             Prank::Refund { seller, customer } => self.refund(id, seller, customer),
@@ -139,6 +139,17 @@ impl<W: Watcher> Simulation<'_, W> {
         let station = &mut self.stations[id.index()];
         let clock = station.clock(self.now);
         if let Some(Machine::Relay(relay)) = station.running().filter(|_| is_needed) {
+            relay.vouch_for_disk(clock);
+            self.drive(id);
+        }
+    }
+
+    fn vouch_if_in_doubt(&mut self, id: NodeId) {
+        let station = &mut self.stations[id.index()];
+        let clock = station.clock(self.now);
+        if let Some(Machine::Relay(relay)) = station.running()
+            && relay.troubles(clock).iter().any(|it| matches!(it, Trouble::InDoubt { .. }))
+        {
             relay.vouch_for_disk(clock);
             self.drive(id);
         }

@@ -140,7 +140,9 @@ impl Growth {
                 handset(steward).desk().is_some_and(|desk| !desk.is_in_office()),
             ),
         ];
-        broken(promises.into_iter().chain(desk_promises(scenario, simulation, run, heir)))
+        broken(
+            promises.into_iter().chain(desk_promises(scenario, simulation, run, scrutineer, heir, self.end)),
+        )
     }
 }
 

@@ -4,6 +4,7 @@
 
 pub mod author;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use harrow_base::{Duration, Time};
@@ -11,7 +12,8 @@ use harrow_charter::keys::{Card, Secret};
 use harrow_charter::stewardship::{Change, Move};
 use harrow_charter::{Amount, MemberId, RelayId};
 use harrow_ledger::rules::Seq;
-use harrow_scenario::fates::Fates;
+use harrow_node::Notice;
+use harrow_scenario::fates::{Certified, Fates};
 use harrow_scenario::promises::Breach;
 use harrow_scenario::{Action, NodeId, Scenario, Seen};
 use harrow_steward::desk::{Task, Verdict};
@@ -110,7 +112,11 @@ impl Plot {
             "nothing is paid against a curb, or with a key that was moved",
             paid_probes(scenario, run).into_iter().all(is_pardoned),
         );
-        broken([promise].into_iter().chain(desk_promises(scenario, simulation, run, steward)))
+        broken(
+            [promise]
+                .into_iter()
+                .chain(desk_promises(scenario, simulation, run, scrutineer, steward, self.end)),
+        )
     }
 }
 
@@ -131,15 +137,14 @@ pub fn desk_promises<W: Watcher>(
     scenario: &Scenario,
     simulation: &Simulation<W>,
     run: &Run,
+    scrutineer: &Scrutineer,
     steward: MemberId,
+    end: f64,
 ) -> [(&'static str, bool); 4] {
     let handset = simulation.handset(scenario.handset_of(steward)).expect("the steward's handset is on");
     let (desk, charter) = (handset.desk().expect("the steward has a desk"), handset.charter());
     let relays = || (0..charter.relays.len()).filter_map(|relay| simulation.relay(NodeId(relay as u32)));
-    let on_disks = run.record.history.iter().rev().find_map(|(_, seen)| match seen {
-        Seen::Audit(balances) => Some(balances),
-        _ => None,
-    });
+    let on_disks = balances_before(scenario, run, scrutineer, end - AUDIT_BEFORE_S);
     let audit = desk.audit(charter).filter(|audit| audit.is_finished);
     [
         (
@@ -152,9 +157,7 @@ pub fn desk_promises<W: Watcher>(
         ),
         (
             "the audit over the radio matches the relays' disks",
-            audit
-                .as_ref()
-                .is_some_and(|audit| audit.findings.is_empty() && Some(&audit.balances) == on_disks),
+            audit.as_ref().is_some_and(|audit| audit.findings.is_empty() && audit.balances == on_disks),
         ),
         (
             "the audit over the radio accuses no sound witness",
@@ -163,6 +166,36 @@ pub fn desk_promises<W: Watcher>(
             }),
         ),
     ]
+}
+
+/// The balances on the relays' disks at the end, less the payments that were both signed and certified after this second.
+/// An audit gives the balances of the moment at which it was asked for, and a payer who was held up may sign after that.
+fn balances_before(
+    scenario: &Scenario,
+    run: &Run,
+    scrutineer: &Scrutineer,
+    second: f64,
+) -> BTreeMap<MemberId, i128> {
+    let history = || run.record.history.iter().rev();
+    let last_audit = history().find_map(|(_, seen)| match seen {
+        Seen::Audit(balances) => Some(balances.clone()),
+        _ => None,
+    });
+    let mut balances = last_audit.expect("the disks are audited at the end of the peace");
+    let since = history().take_while(|(at, _)| at.as_secs_f64() > second);
+    let signed_since = BTreeSet::from_iter(since.filter_map(|(_, seen)| match *seen {
+        Seen::Notice(Notice::Signed { request, .. }) => Some(request),
+        _ => None,
+    }));
+    let fates = Fates::of(scenario, &run.record);
+    for (&number, Certified { taking, payment, .. }) in &fates.certified {
+        let is_signed_since = payment.is_some_and(|it| signed_since.contains(&fates.payments[it].request));
+        if is_signed_since && !scrutineer.had_quorum_by(number, second) {
+            *balances.entry(taking.payer).or_default() += i128::from(taking.amount);
+            *balances.entry(taking.payee).or_default() -= i128::from(taking.amount);
+        }
+    }
+    balances
 }
 
 fn cast(scenario: &Scenario) -> [MemberId; 4] {
