@@ -43,3 +43,4 @@ Both at `3c67b344`. Neither moves money wrongly, and neither was mended.
 |---|---|---|
 | 495, with marks | A cheat deadlocked an account four to three, with a payment to a member who has no credit. That member's own payment can then be neither covered nor ruled out | A limit, in [safety.md](../docs/safety.md#with-a-stolen-key-or-more-than-two-faults). The storm's judge excuses that payee's unchecked balance, but not this |
 | 153 | The votes stood four to two. The seventh seat restarted, woke on two seats of each side, doubted both votes and took up the smaller. That made four to three. It still doubted the other, so it made no report, and the handset could not show the deadlock | An open bug. A wiped witness takes up neither of two rivals, and the same rule for a restart has not been tried |
+Twenty restarts reproduce it, and fifteen do not. Storing such a text under the reader's highest tenure would mend that, but a lost handset's older text could then follow it, so the text still goes back to its writer.

@@ -286,6 +286,25 @@ fn a_text_with_no_tenure_does_not_overtake_the_next_after_a_second_takeover() {
     }
 }
 
+/// A proof names only so many lives, so the reader cannot see the tenure of the next text that has one.
+#[test]
+#[should_panic(expected = "a text was given up")]
+fn nor_after_twenty_restarts_in_one_takeover() {
+    let bodies = Vec::from_iter((0..=20).map(|it| format!("Text {it}")));
+    for mut valley in valleys() {
+        valley.go_blank(ANN);
+        for body in &bodies[..20] {
+            valley.set_tenancy(ANN, Tenancy::TakingOver);
+            valley.write(ANN, BOB, body);
+            valley.restart(ANN);
+        }
+        valley.write(ANN, BOB, &bodies[20]);
+        valley.take_air();
+        valley.take_over(ANN);
+        assert_eq!(shown(&mut valley), bodies);
+    }
+}
+
 /// She set this handset up out of reach, wrote on it, and lost it. It was still on when another had replaced it.
 #[test]
 fn so_is_one_from_before_the_handset_learned_of_that_replacement_and_a_later_text_is_not() {
