@@ -377,15 +377,21 @@ def summer_time(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Han
         days = [get(bob, f"till?date={valley.month(july)}-{day}&zone=Europe/London") for day in (10, 11)]
         return [sum(it["amount"] for it in day["paid"]) for day in days]
 
+    def counts_today() -> None:
+        """A quickened till's day is 24 of the radios' hours, so one may have ended since."""
+        till = get(bob, "till")
+        valley.holds("today has just what was paid since it began", till["total"], 400 * (paid_s >= till["since_s"]))
+
     july = next(it for it in range(1, 13) if valley.month(it).endswith("07"))
     for hour, amount in (22, 300), (23, 400):
         valley.leap(july, 10, hour), post(bob, "zone", {"zone": "Europe/London"}), valley.sleep(600)
         pays(valley, ann, "bob", amount, sale=bob.sell(amount)["number"])
-    valley.holds("today has only what came after midnight", get(bob, "till")["total"], 400)
+    paid_s = max(it["received_s"] for it in get(bob, "takings"))
+    counts_today()
     valley.holds("each date has its own", totals(), [300, 400])
     bob.recover(), post(bob, "zone", {"zone": "Europe/London"})
     valley.comes_to("and so on a recovered till", totals, [300, 400])
-    valley.holds("which counts only today's", get(bob, "till")["total"], 400)
+    counts_today()
 
 
 def journals(valley: Play, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset, spare: Handset) -> None:
