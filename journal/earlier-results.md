@@ -2,6 +2,47 @@
 
 [results.md](../docs/results.md) has the method, and the present figures.
 
+## With offers by carrier sense
+
+    harrow sim SCENARIO --out RUN
+
+`7e262c9a`, one run each to noon on the next day. The valleys are the reference generator's, each drawn with its own number as seed, and nothing was tuned on them. Luck can move a p99 severalfold.
+Every payment is for a sale at the payee's till, if that is on. Every affordable payment was made.
+
+| day | payments' p50 / p90 / p99 | payer told, p90 | texts' p50 / p90 | relays' airtime, s |
+|---|---|--:|---|--:|
+| `market-day`, valley 14 | 42 / 68 / 102 | 100 | 190 / 5,136 | 28,143 |
+| valley 15 | 50 / 88 / 155 | 128 | 130 / 4,952 | 28,659 |
+| valley 16 | 44 / 76 / 111 | 105 | 136 / 4,111 | 27,435 |
+| `real-day`, valley 14 | 47 / 82 / 145 | 129 | 700 / 8,595 | 34,202 |
+| valley 15 | 58 / 112 / 326 | 182 | 751 / 11,579 | 36,537 |
+| valley 16 | 61 / 110 / 235 | 165 | 859 / 10,363 | 34,219 |
+
+In `real-day` 15, 20 texts were still on their way at the end, and 144 balances had not been checked. The other runs kept every promise.
+
+**Against 0.4.0,** the fastest earlier release: it and `7e262c9a` played those six days in turn, on 32 cores of an AMD EPYC, with seeds 101 to 103, to ten minutes after the close. The geometric mean of the six p99s was
+237, 189 and 205 s under 0.4.0, and is 172, 165 and 156 s. The p50 is lower in all 18 pairs, and the p99 in 16. **Texts on `market-day` are slower,** by 14 to 76% at p90.
+Under 0.5.0 the p99 was 151 to 21,285 s, in three other valleys.
+
+### Harder days
+
+The same method, with seed 14. What is left at the end is pending, and not lost.
+
+| day | payments' p50 / p90 / p99 | texts' p50 / p90 | left at the end |
+|---|---|---|---|
+| `real-day-dales` | 39 / 66 / 114 | 400 / 10,448 | Nothing |
+| `real-day-spread` | 49 / 91 / 201 | 573 / 12,280 | 179 texts |
+| `real-day-forked` | 48 / 206 / 1,675 | 478 / 10,671 | Nothing |
+| `real-day-shuffled` | 49 / 99 / 413 | 597 / 11,383 | 163 texts |
+| `real-day-two-rushes` | 49 / 96 / 473 | 592 / 11,460 | 73 texts |
+| `real-day-failure` | 62 / 34,617 / never | 900 / 18,833 | **935 payments and 7,718 texts** |
+| The same, in valley 15 | 86 / 1,954 / 14,017 | 1,023 / 17,572 | 10 texts |
+| `market-day-double` | 49 / 163 / 662 | 1,452 / 9,892 | Nothing |
+| `market-day-storm` | 94 / 1,016 / 3,693 | 570 / 11,469 | Nothing |
+| `market-day-one-channel` | 283 / 2,040 / 29,784 | 7,247 / 37,094 | 31 checks of balances |
+| `market-hour`, which opens as its radios start | 2,623 / never / never | 2,885 / 5,464 | 1,089 payments, after four hours |
+| `ordinary-day` | 6 / 14 / 47 | 1 / 45 | Nothing |
+
 ## With long batches and disk marks
 
     harrow sim SCENARIO --out RUN

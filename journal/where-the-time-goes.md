@@ -153,3 +153,26 @@ In `real-day` 15 and 16 the p99 went from 1,433 and 341 s to 326 and 235 s.
 
 **What stands in the way.** The median has not moved, and is six times the limit. A batch still costs the relays 2.8 s ([batch-cost.md](batch-cost.md)), and about ten relays round the market can afford each ward
 one every 50 to 75 s ([level-interval.md](level-interval.md)). The tail now has a new head: in nearly half of the slowest payments the longest phase is *unsigned*. In valley 15, 36% had waited behind the payer's own earlier payment.
+
+## At release 0.6.0
+
+`3c67b344`, with real signatures, one run each, in valleys that nothing was tuned on. *Unfunded* is new: it was counted as *unsigned* before ([unsigned.md](unsigned.md)).
+
+| p50 / p90 / p99 / last | `market-day` 17 | 18 | 19 | `real-day` 17 |
+|---|--:|--:|--:|--:|
+| The limit, p50 / p99 | 7.5 / 12 | 8 / 13 | 8 / 13 | 7.5 / 12 |
+| Whole wait | 44 / 73 / 106 / 5292 | 44 / 83 / 539 / 11222 | 44 / 70 / 104 / 5297 | 52 / 346 / 1429 / 35085 |
+| Unfunded | 0 / 0 / 0 / 4143 | 0 / 0 / 0 / 10596 | 0 / 0 / 0 / 4595 | 0 / 0 / 0 / 9750 |
+| Unsigned | 0 / 0 / 8 / 1045 | 0 / 0 / 51 / 1171 | 0 / 0 / 8 / 665 | 0 / 0 / 590 / 12910 |
+| Offering | 1 / 9 / 31 / 90 | 1 / 9 / 37 / 587 | 1 / 8 / 28 / 84 | 1 / 10 / 45 / 629 |
+| Gathering | 28 / 46 / 66 / 110 | 27 / 52 / 136 / 700 | 27 / 44 / 61 / 74 | 34 / 89 / 225 / 2010 |
+| Queueing | 0 / 0 / 0 / 3 | 0 / 0 / 123 / 630 | 0 / 0 / 0 / 57 | 0 / 37 / 383 / 1989 |
+| Way out | 4 / 11 / 26 / 58 | 4 / 12 / 99 / 251 | 4 / 11 / 20 / 46 | 5 / 24 / 261 / 12515 |
+| Votes | 2 / 7 / 31 / 76 | 2 / 8 / 41 / 456 | 2 / 8 / 35 / 63 | 2 / 12 / 235 / 22204 |
+| Way back | 3 / 10 / 22 / 69 | 3 / 10 / 23 / 111 | 4 / 10 / 18 / 63 | 3 / 11 / 22 / 2673 |
+| The slowest 1%: their commonest longest phase | gathering, 43% | queueing, 41% | votes, 29% | unsigned, 47% |
+| They waited behind the payer's own | 23% | 65% | 27% | 79% |
+| The ten busiest relays in the rush: sending / a payment lacks airtime / it awaits an ack / a text lacks airtime | 1.3 / 0 / 3.9 / 95% | 1.3 / 7.2 / 6.1 / 85% | 1.1 / 0 / 2.9 / 96% | 0.5 / 7.2 / 3.5 / 88% |
+
+**What stands in the way.** The median is 5.5 to 7 times the limit, and three fifths of it is the interval that the relays can afford: the busiest spends 86 to 96% of its peak hour, with texts waiting nine tenths of the time.
+The p99 is near 100 s wherever no relay runs dry for a payment. Where one does in the rush, as in the second and fourth columns, a queue forms and the p99 is 5 to 14 times that. Whether one does is partly luck: valley 18 gave 196 to 248 s with three other seeds.
