@@ -57,7 +57,7 @@ so far less than the earlier runs. With the runs before it, four panics were fou
 
 | target | input | now |
 |---|---|---|
-| `ledger` | A signed batch in which an order is chained to a claim at a later number. **Any member could stop their witnesses so,** in 0.5.0 too | The order is turned down, with a story and a planted bug. The target has not run on the mended code |
+| `ledger` | A signed batch in which an order is chained to a claim at a later number. **Any member could stop their witnesses so,** in 0.5.0 too | The order is turned down, with a story and a planted bug. At `b14c0d2c` 18 million inputs found nothing more |
 | `disks` | A saved delivery whose own order names an unlisted member | Refused as damaged |
 | `disks` | A saved vote of an eighth or later seat | Refused as damaged |
 | `disks` | A saved delivery whose certificate names a ward that the charter lacks (`070200000000002300000004000000000000002300000004`) | **Open.** Each loader checks a certificate's members, and none its ward. One check of the whole batch should serve them all |

@@ -496,3 +496,16 @@ A full market day. Holds and corners on real processes: the ordeal has only 40 m
 Real power cuts: SIGKILL keeps unsynced writes. Lying relays, hostile clerks, the steward, PINs and closings
 on real processes. Two forgetful relays in one ward. That a relay does not vote while it catches up, which a client cannot see.
 A deed that heeds a limit, under the second verifier.
+
+## The ordeal for 0.6.0
+
+Each run had `--sales 30 --real-start --wrong-clocks`, on a busy machine. Seed 1 kept all 22 promises at `af550072`. **Seed 2 fails:** the valley has not settled six hours after the last fault.
+
+| seed 2, one run each | payments not ended | texts not delivered |
+|---|--:|--:|
+| `fd74a6b3` | 223 | 150 |
+| `dfc68851` | 7 | 36 |
+| `b14c0d2c` | 7 | 0 |
+
+The seven are refunds, which the script keys in only once the valley has settled or the time is up. They also leave the last audit short of the handsets. No other promise was broken in any run.
+In the later two runs, relays r7 to r10 ran out of airtime again and again until the end, and few acks came from the second hour to the fifth. What used that airtime was not traced.

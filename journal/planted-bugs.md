@@ -69,3 +69,5 @@ At `af550072` 195 were caught. Neither of the others was a fault of the product,
 |---|---|
 | A handset never claims over a guest's claim | The story's second payment had come to be held as a possible repeat, so the guest made no second claim. The story now pays another member, and asserts both claims |
 | A forgetful device signs before it reads | As planted it also made the wallet's timer spin, and the test did not end |
+
+At `c46c891c` all 199 were caught.
