@@ -232,3 +232,6 @@ In the real-time stretch 0.0% of deliveries were late, and outside it 3.3%.
 
 **The question.** Is it the rehearsal's speed that leaves balances unchecked? At speed 15 a crowd sends twice the frames. So play 1,000 processes, with three relays killed, in real time until the square is empty.
 That needs a machine that does nothing else for two hours.
+
+**The run.** `market-hour-warm-outage` 1 at `fd74a6b3`, once, on eight cores, with `--speed 15 --real-time 10770..16500`. **It ended clean:** every promise was kept and all was settled after 6.6 hours of the valley's time.
+Payments took 54 / 114 / 247 s, and no step was late. So the speed is the likely cause, though the earlier runs were of earlier code, and the simulator also leaves balances unchecked on some draws of this day ([starved-checks.md](starved-checks.md)).
