@@ -21,6 +21,7 @@ One machine would need most of the release's day for it, so they were played sid
 | `real-day-failure` 17 | 60 / 7,650 / never | 305 payments, 11,973 texts | 62 / 4,120 / 63,586 | 22 payments, 10,734 texts |
 | 18 | 173 / 5,097 / 38,560 | 3 texts | 87 / 2,332 / 12,728 | |
 | 19 | 53 / 130 / 430 | 24 texts | 57 / 206 / 1,466 | 9 texts |
+| `market-day-storm` 17 | 2,095 / 64,490 / never | 539 payments, 5,328 texts | 1,827 / 57,238 / never | 448 payments, 4,936 texts |
 | `market-hour` 17 | 4,680 / never / never | 2,173 payments | 6,482 / never / never | 2,207 payments |
 
 The market is no faster, and its texts' p90 is 4 to 9% longer. The realistic and failing days mostly are faster. One run cannot tell a change from luck: valley 18's market gave 196 to 248 s with three other seeds.
