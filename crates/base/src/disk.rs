@@ -21,6 +21,10 @@ pub struct Damaged {
     pub table: u8,
 }
 
+/// Brings some tables up to date. It has its own copy of each row's type, since the live ones go on changing.
+/// Only plain numbers, such as ids, times and amounts, are shared.
+pub type Rewrite = fn(&mut Disk) -> Result<(), Damaged>;
+
 /// Leaves the rows that are wanted, asking of each in order. After an error the disk is of no further use.
 pub fn try_retain(
     disk: &mut Disk,

@@ -9,11 +9,9 @@ mod to_14;
 mod to_15;
 mod to_16;
 
+pub use harrow_base::disk::Rewrite;
 use harrow_base::disk::{Damaged, Disk, Shelf};
-
-/// Brings some tables up to date. It has its own copy of each row's type, since the live ones go on changing.
-/// Only plain numbers, such as ids, times and amounts, are shared.
-pub type Rewrite = fn(&mut Disk) -> Result<(), Damaged>;
+use harrow_node::to_17;
 
 /// The migration from one released format to the next.
 #[derive(Clone, Copy)]
@@ -32,6 +30,7 @@ pub const STEPS: &[Step] = &[
     Step { from: 13, to: 14, rewrites: to_14::REWRITES },
     Step { from: 14, to: 15, rewrites: to_15::REWRITES },
     Step { from: 15, to: 16, rewrites: to_16::REWRITES },
+    Step { from: 16, to: 17, rewrites: to_17::REWRITES },
 ];
 
 /// What this version writes.

@@ -18,12 +18,12 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::{Charter, MemberId};
 use harrow_node::continuity::{self, DiskMark, Verdict};
 use harrow_node::rows::mark_as_old;
-use harrow_node::{Atlas, Boot, Fetcher, Handset, Node, Notice, Output, Owner};
+use harrow_node::{Atlas, Boot, Fetcher, Handset, Node, Notice, Output, Owner, to_17};
 use rand::{Rng, SeedableRng};
 
 pub use self::keys::Claim;
 pub use self::profile::{Applicant, Plea, Profile, ROWS_FORMAT};
-use self::profile::{LABEL, READ, TABLES};
+use self::profile::{FIRST_ROWS_FORMAT, LABEL, READ, TABLES};
 use crate::store::{Health, Store, StoreError};
 use crate::{BadExchange, Board, Exchange, Flash, FlashError, View};
 
@@ -123,20 +123,26 @@ impl Device {
     ) -> Result<Self, Unfit> {
         let mut store = Store::open(flash)?;
         let id = exchange.atlas.charter().id;
-        match LABEL.rows(store.rows()).next() {
-            Some(Ok(((), (format, _)))) if format != ROWS_FORMAT => return Err(Unfit::Format(format)),
-            Some(Ok(((), (_, own)))) if own != id => return Err(Unfit::Foreign),
-            _ => {}
+        let label = LABEL.rows(store.rows()).next().and_then(Result::ok);
+        let (format, own) = label.map_or((ROWS_FORMAT, id), |((), label)| label);
+        if !(FIRST_ROWS_FORMAT..=ROWS_FORMAT).contains(&format) {
+            return Err(Unfit::Format(format));
+        } else if own != id {
+            return Err(Unfit::Foreign);
         }
         let mark = board.mark();
-        // If either fails, the screen says that the flash is worn.
+        let upgraded = |rows| if format == ROWS_FORMAT { rows } else { upgrade(rows, id) };
+        // If any fails, the screen says that the flash is worn.
         if store.health() == Health::Damaged {
-            let _ = store.replace(|rows| broken_off(salvage(rows, id)));
+            let _ = store.replace(|rows| broken_off(salvage(upgraded(rows), id)));
         } else if continuity::judge(store.rows(), mark) == Verdict::Old {
             tracing::warn!("the flash is not as the handset left it");
-            let _ = store.replace(|mut rows| {
+            let _ = store.replace(|rows| {
+                let mut rows = upgraded(rows);
                 broken_off(if mark_as_old(&mut rows).is_ok() { rows } else { salvage(rows, id) })
             });
+        } else if format != ROWS_FORMAT {
+            let _ = store.replace(upgraded);
         }
         let start = continuity::judge(store.rows(), mark).start();
         let mut device = Self {
@@ -448,4 +454,12 @@ fn salvage(mut rows: Disk, exchange: [u8; 16]) -> Disk {
     Profile { has_lost_rows: true, ..Profile::load(&rows).unwrap_or_default() }.put(exchange, &mut writes);
     writes.apply_to(&mut rows);
     rows
+}
+
+/// Brings rows of the first format up to date, and keeps what it can of those that a rewrite cannot read.
+fn upgrade(mut rows: Disk, exchange: [u8; 16]) -> Disk {
+    tracing::info!(to = ROWS_FORMAT, "the rows are upgraded");
+    let failures = to_17::REWRITES.iter().filter_map(|rewrite| rewrite(&mut rows).err()).count();
+    LABEL.insert(&mut rows, &(), &(ROWS_FORMAT, exchange));
+    if failures == 0 { rows } else { broken_off(salvage(rows, exchange)) }
 }

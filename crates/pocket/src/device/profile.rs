@@ -8,8 +8,10 @@ use harrow_charter::MemberId;
 use harrow_charter::keys::Fingerprint;
 use serde::{Deserialize, Serialize};
 
-/// The daemon's format of rows, which the firmware shares. It has had no other, so it has no migration yet.
-pub const ROWS_FORMAT: u32 = 16;
+/// The daemon's format of rows, which the firmware shares.
+pub const ROWS_FORMAT: u32 = 17;
+/// That of the first firmware.
+pub const FIRST_ROWS_FORMAT: u32 = 16;
 
 /// The format, and the exchange's id.
 pub const LABEL: Table<(), (u32, [u8; 16])> = Table::new(0xf0);
