@@ -45,14 +45,15 @@ impl WitnessCore {
 
 /// It ends before a bypassed number that concerns the device, which must see the bypass itself.
 ///
-/// Beside what is sought or unreceipted, it lists the first other order, the first that no guest made, and the first takeover. Those tell
-/// the device who else has used the account. The [`last_payments`] tell it which requests to hold.
+/// Beside what is sought or unreceipted, it lists every takeover, the first other order and the first that no guest made. Those tell
+/// the device who else has used the account. No takeover is left out, since an earlier one may be the device's own.
+/// The [`last_payments`] tell it which requests to hold.
 fn page_of(stretch: Stretch, query: &HistoryQuery, unreceipted_from: Seq) -> (HistoryPage, Vec<Stamp>) {
     let mut page =
         HistoryPage { until: stretch.first, spent: stretch.spent_before, ..HistoryPage::default() };
-    let (mut stamps, mut has_met, latest) = (Vec::new(), [false; 3], last_payments(&stretch, query));
+    let (mut stamps, mut has_met, latest) = (Vec::new(), [false; 2], last_payments(&stretch, query));
     let mut is_first_of_its_kind = |order: &Order| {
-        let kinds = [true, !order.is_from_guest(), order.takes_over()];
+        let kinds = [true, !order.is_from_guest()];
         let met = core::array::from_fn(|kind| has_met[kind] || kinds[kind]);
         mem::replace(&mut has_met, met) != met
     };
@@ -63,6 +64,7 @@ fn page_of(stretch: Stretch, query: &HistoryQuery, unreceipted_from: Seq) -> (Hi
             Ending::Settled(order, stamp)
                 if query.seeks(order)
                     || is_first_of_its_kind(order)
+                    || order.takes_over()
                     || order.seq >= unreceipted_from
                     || latest.contains(&order.seq) =>
             {

@@ -57,6 +57,12 @@ impl Payer {
         true
     }
 
+    /// Whether an order at the open number is in the round of this disk's certified claim, in which no other device signs.
+    pub(super) fn has_claimed_round_of(&self, order: &Order) -> bool {
+        let claim = self.account.claimed.as_ref().and_then(|it| it.batch.entry_of(self.member, order.seq));
+        claim.is_some_and(|(_, claim)| claim.round == order.round)
+    }
+
     /// Whether it must [claim](Self::claim) before it can choose an order.
     pub fn lacks_epoch(&self) -> bool {
         self.held.epoch().is_none() && !self.is_unlocking()

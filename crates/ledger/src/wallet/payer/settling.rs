@@ -71,9 +71,10 @@ impl Payer {
         } else if keeps_epoch {
             (self.held.epoch().is_some() || bears_fence_mark).then_some(Passed::OwnTakeover(order.seq))
         } else {
-            Some(Passed::Takeover)
+            // It may have signed that itself, and let go of it as the request was held. It then takes over afresh.
+            (request.is_none() || !self.has_claimed_round_of(&order)).then_some(Passed::Takeover)
         };
-        if is_foreign || passed == Some(Passed::Takeover) {
+        if is_foreign || order.takes_over() && !keeps_epoch {
             self.suspect_lag();
         } else if is_fresh && order.mark.is_some() && !self.is_blank() {
             self.set_state(DeviceState::Current);

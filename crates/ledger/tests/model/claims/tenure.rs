@@ -18,6 +18,8 @@ enum Fault {
     AnOldImageReplacesWhateverItMeets,
     AChoiceOutlivesTheClaim,
     LostHistoryIsTakenToHoldNoTakeover,
+    /// A page of history skips a takeover, as it does the orders that concern nobody.
+    ATakeoverIsNotListed,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -84,6 +86,10 @@ fn check(orders: usize, fault: Fault) -> Result<usize, usize> {
                     disk.pass(passed, fault);
                     step(&restart(disk));
                 }
+                // The account's last order is always listed.
+                if disk.next + 1 < head && (!takes_over || fault == Fault::ATakeoverIsNotListed) {
+                    step(&restart(Disk { next: disk.next + 1, ..disk }));
+                }
             } else if !has_epoch {
                 step(&|it| {
                     it.devices.iter_mut().for_each(|it| it.has_epoch = false);
@@ -129,6 +135,7 @@ fn each_planted_fault_is_found() {
         AnOldImageReplacesWhateverItMeets,
         AChoiceOutlivesTheClaim,
         LostHistoryIsTakenToHoldNoTakeover,
+        ATakeoverIsNotListed,
     ] {
         println!("tenure, {fault:?}: broken after {} steps", check(3, fault).unwrap_err());
     }

@@ -3,6 +3,7 @@
 mod balances;
 mod guests;
 mod late_backups;
+mod missed_takeovers;
 mod recovery;
 mod repeats;
 mod shelved_payments;
