@@ -1,4 +1,4 @@
-//! What the key holder may sign for a round after the first, given the witnesses' reports.
+//! What the key holder may sign for a round after the first, or the ward put forward without it, given the witnesses' reports.
 //!
 //! The witnesses enforce safety, by the [`rules`](crate::rules). These functions see to it that an honest key
 //! holder gets a number settled, and cannot be talked into a payment by two liars. The device may
@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 
 use harrow_charter::{QUORUM, SEATS};
 
-use crate::rules::{Opener, Proof, Report, Round, VOUCHERS};
+use crate::rules::{Opener, Proof, Report, Round, VOUCHERS, is_under_way};
 
 /// Whether a device may sign in the round that it opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,9 +80,33 @@ pub fn propose<V: Clone + Eq>(
     let vouched = reports.iter().filter_map(|report| Some(&report.vote.as_ref()?.1)).filter(is_vouched);
     // A clearance shows that some key of the account signed. That may be a thief's, so every witness is heard first.
     let cleared = evidence.cleared.iter().map(|(_, value)| value).filter(|_| reports.len() == SEATS);
-    [wish].into_iter().chain(vouched).chain(evidence.signed).chain(cleared).find_map(|value| {
-        let latest = evidence.cleared.iter().filter(|(_, it)| it == value).map(|(round, _)| *round).max();
-        let is_enough = |&cleared_in: &Option<Round>| Proof { reports, cleared_in }.clears(round, value);
-        Some(Proposal { value: value.clone(), cleared_in: [None, latest].into_iter().find(is_enough)? })
-    })
+    let mut choices = [wish].into_iter().chain(vouched).chain(evidence.signed).chain(cleared);
+    choices.find_map(|value| justify(round, value, reports, evidence.cleared))
+}
+
+/// The ward's choice for `round`, with no key: a value that is under way, and that no certificate can contradict.
+/// `cleared` has the clearances that the witness who asks can show.
+pub fn finish<V: Clone + Eq>(
+    round: Round,
+    direct: Round,
+    reports: &[Report<V>],
+    cleared: &[(Round, V)],
+) -> Option<Proposal<V>> {
+    let voted = reports.iter().filter_map(|report| Some(&report.vote.as_ref()?.1));
+    let mut choices = voted.filter(|value| is_under_way(reports, value, direct));
+    let proposal = choices.find_map(|value| justify(round, value, reports, cleared))?;
+    // Only a clearance from this very round wins over those who have prevoted for a rival in it.
+    let is_cleared_here = cleared.contains(&(round, proposal.value.clone()));
+    Some(Proposal { cleared_in: is_cleared_here.then_some(round).or(proposal.cleared_in), ..proposal })
+}
+
+fn justify<V: Clone + Eq>(
+    round: Round,
+    value: &V,
+    reports: &[Report<V>],
+    cleared: &[(Round, V)],
+) -> Option<Proposal<V>> {
+    let latest = cleared.iter().filter(|(_, it)| it == value).map(|(round, _)| *round).max();
+    let is_enough = |&cleared_in: &Option<Round>| Proof { reports, cleared_in }.clears(round, value);
+    Some(Proposal { value: value.clone(), cleared_in: [None, latest].into_iter().find(is_enough)? })
 }

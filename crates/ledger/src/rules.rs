@@ -10,7 +10,9 @@
 //! Any other round has two phases, as in PBFT: five witnesses *prevote* for the value, which makes nothing final, and the
 //! votes follow on that *clearance*. A key that splits a direct round has the number bypassed: see [`undecided`].
 //!
-//! Nothing here checks a signature. The caller has made sure that the account's key signed the value
+//! A value that is [under way](is_under_way) may have a certificate that its payee has lost, so the ward finishes it with no key.
+//!
+//! Nothing here checks a signature. Unless a rule says otherwise, the caller has made sure that the account's key signed the value
 //! for the round, and that each report and prevote was signed by a different witness.
 
 use alloc::collections::BTreeSet;
@@ -128,8 +130,25 @@ impl<V: Clone + Eq> Lock<V> {
         self.votes.retain(|(voted_in, _)| *voted_in >= round);
     }
 
+    /// The only round that a ward opens with no key's word. It takes a certified claim to move it, so liars cannot use rounds up.
+    pub fn wards_round(&self) -> Round {
+        self.direct + 1
+    }
+
+    /// As [`Self::prevote`], on a ballot that no key has signed.
+    pub fn prevote_unsigned(&mut self, round: Round, value: &V, proof: &Proof<V>) -> Result<(), Objection> {
+        if !is_under_way(proof.reports, value, self.direct) {
+            return Err(Objection::Locked);
+        }
+        self.prevote(round, value, proof)
+    }
+
     /// Prevotes for `value` in `round`, or repeats that same prevote.
     pub fn prevote(&mut self, round: Round, value: &V, proof: &Proof<V>) -> Result<(), Objection> {
+        // It has five already, so one more decides nothing. That lets it be cleared again under a new stamp.
+        if proof.cleared_in == Some(round) {
+            return Ok(());
+        }
         if round < self.promised || self.backs_a_rival(round, value) || !proof.clears(round, value) {
             return Err(Objection::Locked);
         }
@@ -218,6 +237,13 @@ impl<V: Eq> Proof<'_, V> {
         let voters = |(_, rival): &(Round, V)| rivals().filter(|(_, voted)| voted == rival).count();
         sworn().count() - rivals().map(voters).max().unwrap_or(0)
     }
+}
+
+/// Whether more witnesses than can be lying report a vote for `value`, in the `direct` round or since. One of them is honest,
+/// so the account's key signed it. A certified value always is, by the reports of its three honest voters.
+pub fn is_under_way<V: Eq>(reports: &[Report<V>], value: &V, direct: Round) -> bool {
+    let votes = reports.iter().filter_map(|report| report.vote.as_ref());
+    votes.filter(|(voted_in, voted)| voted == value && *voted_in >= direct).count() >= VOUCHERS
 }
 
 /// Whether different witnesses' reports show three votes for each of two values, so that neither can be ruled out but

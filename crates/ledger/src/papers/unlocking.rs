@@ -11,7 +11,7 @@ use harrow_charter::{Charter, MemberId, QUORUM};
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, Bypass, Order, Phase, Seat, Seats, Tally, Wire, heading, seat_key, witness_heading};
-use crate::rules::{LAST_ROUND, Opener, Report, Round, Seq};
+use crate::rules::{LAST_ROUND, Opener, Report, Round, Seq, is_under_way};
 use crate::wire_fields;
 
 /// A thief with the key can use up these rounds, and no more, so the account's next key finds some left.
@@ -132,6 +132,20 @@ impl Reports {
         }
         let claim = |(report, signers)| Claim { signers, message: self.message(report, charter) };
         verifier.verify(&alike.into_iter().map(claim).collect::<Vec<_>>(), &self.signature)
+    }
+
+    /// Those of both, unless some seat is in each.
+    pub fn plus(mut self, other: &Self) -> Option<Self> {
+        let is_apart = other.by_seat.keys().all(|seat| !self.by_seat.contains_key(seat));
+        self.signature = self.signature.plus(&other.signature).filter(|_| is_apart)?;
+        self.by_seat.extend(other.by_seat.clone());
+        Some(self)
+    }
+
+    /// Whether they show some order to be under way, at a number with this direct round.
+    pub fn show_one_under_way(&self, direct: Round) -> bool {
+        let all = self.to_vec();
+        self.latest_votes().keys().any(|(_, order)| is_under_way(&all, order, direct))
     }
 
     pub fn is_about(&self, order: &Order) -> bool {

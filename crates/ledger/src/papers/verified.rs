@@ -88,7 +88,7 @@ macro_rules! verified_by {
 }
 
 verified_by! {
-    /// Every payer signed with today's key, and any reports and prevotes with it are genuine.
+    /// Every payer signed with today's key, or three witnesses report the order, and any reports and prevotes with it are genuine.
     Submission::is_genuine;
     /// The account's key of today signed it, for a round that is open to that key.
     Opening::is_genuine;

@@ -37,7 +37,7 @@ pub enum Step {
 /// What the paper behind a vote has shown.
 #[derive(Default)]
 struct Shown {
-    /// By the account's present key.
+    /// By the account's present key, or else three witnesses have reported a vote for it.
     is_signed: bool,
     clearance: Option<Clearance>,
     /// Some key of the account signed it behind another order, so that it needed no clearance.
@@ -138,7 +138,8 @@ impl Proposer {
         if !self.missing_papers().contains_key(&vote) {
             return false;
         }
-        let is_signed = !has_lapsed && charter.ever(paper.batch.ward, &others, is_signed);
+        let is_vouched = |then: &Charter| paper.is_wards() && paper.is_genuine(then, verifier);
+        let is_signed = !has_lapsed && charter.ever(paper.batch.ward, &others, |then| is_signed(then) || is_vouched(then));
         let payers = [&others[..], &[self.payer]].concat();
         let is_chained = paper.batch.before(place).is_some()
             && (is_signed || charter.ever(paper.batch.ward, &payers, |then| paper.is_signed(then, verifier)));

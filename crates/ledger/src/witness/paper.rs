@@ -91,12 +91,15 @@ impl Paper {
         matches!((self, place), (Self::Submission(it), Some(place)) if it.lacks_clearance(place))
     }
 
-    fn genuine_until(&self, ward: WardId, charter: &Charter, verifier: &dyn Verifier) -> Option<u32> {
-        let payers: Vec<_> = match self {
+    pub fn payers(&self) -> Vec<MemberId> {
+        match self {
             Self::Submission(submission) => submission.batch.orders.iter().map(|order| order.payer).collect(),
             Self::Opening(opening) => [opening.payer].into(),
-        };
-        charter.last_edition_when(ward, &payers, |then| self.is_genuine(then, verifier))
+        }
+    }
+
+    fn genuine_until(&self, ward: WardId, charter: &Charter, verifier: &dyn Verifier) -> Option<u32> {
+        charter.last_edition_when(ward, &self.payers(), |then| self.is_genuine(then, verifier))
     }
 
     /// A round's opening comes before its vote.

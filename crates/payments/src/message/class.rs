@@ -37,6 +37,7 @@ impl Message {
             | Self::Lacking { .. }
             | Self::Open { .. }
             | Self::Inquiry { .. }
+            | Self::WantReport { .. }
             | Self::Reported { .. }
             | Self::WantPaper { .. }
             | Self::Paper { .. } => Class::Query,

@@ -17,7 +17,7 @@ use super::books::Books;
 use super::doubts::Doubts;
 use super::paper::Paper;
 use super::terms::Footing;
-use crate::papers::{Objections, Order, Pledge, Reference, Seat, Submission};
+use crate::papers::{Grounds, Objections, Order, Pledge, Reference, Seat, Submission};
 use crate::rules::{Lock, Objection, Proof, Round, Seq};
 
 pub const LOCKS: Table<(WardId, MemberId), Open> = Table::new(0x11);
@@ -161,7 +161,8 @@ impl Locks {
             let verdict = verdict.and(self.doubts.allow(batch.round, order, false));
             // A claim is no value, so no ballot may put one forward.
             let verdict = verdict.and(if order.is_claim() { Err(Objection::Locked) } else { Ok(()) });
-            if let Err(objection) = verdict.and_then(|()| open.lock.prevote(batch.round, order, &proof)) {
+            let prevote = if submission.is_wards() { Lock::prevote_unsigned } else { Lock::prevote };
+            if let Err(objection) = verdict.and_then(|()| prevote(&mut open.lock, batch.round, order, &proof)) {
                 objections.insert(place, objection);
             } else if open.lock != before {
                 let key = self.key_for(&paper);
@@ -185,7 +186,10 @@ impl Locks {
     ) -> Objections {
         let batch = &submission.batch;
         // A clearance makes the grounds needless, and without them a paper is no longer than a certificate.
-        let paper = Paper::Submission(Submission { grounds: None, ..submission.clone() });
+        // In the ward's own ballot they stand in for the signature.
+        let grounds = submission.grounds.as_ref().filter(|_| submission.is_wards());
+        let grounds = grounds.map(|it| Grounds { reports: it.reports.clone(), clearance: None }.into());
+        let paper = Paper::Submission(Submission { grounds, ..submission.clone() });
         let reference = self.key_for(&paper);
         let mut objections = Objections::new();
         for (place, order) in (0..).zip(&batch.orders).filter(|(_, order): &(u8, _)| !order.is_claim()) {

@@ -39,8 +39,55 @@ impl Locks {
             self.grant(payer, open, round, &Paper::Opening(*opening), writes);
             self.drop_unused_papers(writes);
         }
+        self.report(payer, books)
+    }
+
+    /// On the account's next number. `None` if the witness does not know what it has voted for there.
+    pub(in crate::witness) fn report(&self, payer: MemberId, books: &Books) -> Option<Report<Order>> {
         let open = self.opened(payer, books);
-        self.doubts.amend(payer, seq, open.lock.report(self.holder(payer, &open, books)))
+        self.doubts.amend(payer, open.seq, open.lock.report(self.holder(payer, &open, books)))
+    }
+
+    /// The round in which it would have the ward finish an order at the account's next number, and the key's paper for
+    /// that round if its peers need one.
+    pub fn round_to_finish_in(&self, payer: MemberId, books: &Books) -> (Round, Option<&Paper>) {
+        let Open { lock, opening, .. } = self.opened(payer, books);
+        let paper = opening.filter(|_| lock.promised > lock.wards_round());
+        (lock.promised.max(lock.wards_round()), paper.and_then(|it| self.papers.get(&it)))
+    }
+
+    /// Grants the round to no device.
+    pub(in crate::witness) fn promise_wards_round(&mut self, payer: MemberId, books: &Books, writes: &mut Writes) {
+        let mut open = self.opened(payer, books);
+        if open.lock.promised < open.lock.wards_round() {
+            open.lock.promise(open.lock.wards_round());
+            open.opening = None;
+            self.save(payer, open, writes);
+            self.drop_unused_papers(writes);
+        }
+    }
+
+    /// Promises the round that an opening or a claim asks for at the account's next number, whatever the witness has voted
+    /// for. Some key of the account has signed the paper. Says whether that raised the promise.
+    pub(in crate::witness) fn follow_promise(
+        &mut self,
+        payer: MemberId,
+        paper: &Paper,
+        books: &Books,
+        charter: &Charter,
+        writes: &mut Writes,
+    ) -> bool {
+        let open = self.opened(payer, books);
+        let round = match paper {
+            Paper::Opening(it) => ((it.payer, it.seq) == (payer, open.seq)).then_some(it.round),
+            Paper::Submission(it) => (it.batch.entry_of(payer, open.seq))
+                .filter(|(_, claim)| claim.is_claim() && is_lawful(claim, it, charter))
+                .map(|(_, claim)| claim.round),
+        };
+        let Some(round) = round.filter(|&it| open.lock.promised < it && it < LAST_ROUND) else { return false };
+        self.grant(payer, open, round, paper, writes);
+        self.drop_unused_papers(writes);
+        true
     }
 
     /// Backs each claim of a genuine submission, and returns those that it turned down.

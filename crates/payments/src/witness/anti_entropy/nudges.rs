@@ -1,9 +1,10 @@
-//! Only the key holder can close a number, and only the member's own handset shows their balance. So a
+//! Only the key holder can release an order, and only the member's own handset shows their balance. So a
 //! witness tells that handset when a number stays open, or when a guest has used one.
 //!
 //! The handset answers with a claim, which ends the nudging. If it stays silent the payee is asked
 //! too, who may hold a certificate that no witness does. A payee who lacks it checks, and so has it finished. No check shows
-//! a payment of nothing, so the witness sends that round again unasked.
+//! a payment of nothing, so the witness sends that round again unasked. It also asks its peers whether an order is under way,
+//! which the ward then finishes.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 
@@ -63,7 +64,7 @@ impl Nudges {
 
     pub fn send_nudges(&mut self, turn: &mut Turn, me: &Replica) -> Events {
         let (now, is_awake) = (turn.now, me.is_awake());
-        let mut empty = BTreeSet::new();
+        let (mut empty, mut stalled) = (BTreeSet::new(), Events::new());
         for (&payer, watch) in self.0.iter_mut().filter(|(_, watch)| watch.due <= now) {
             // Its batch may be in a queue. A nudge is short, but the answer to it is a whole certificate.
             if !is_awake || turn.is_queueing() && watch.put_offs < PUT_OFFS_MAX {
@@ -74,7 +75,11 @@ impl Nudges {
             turn.send(handset, Urgency::Text, &Message::Nudge { payer, seq: watch.seq });
             if watch.sent > 0 && !turn.is_queueing() && !turn.is_any_jam_on() {
                 let voted = me.core.locks().voted().filter(|it| (it.payer, it.seq) == (payer, watch.seq));
-                for order in BTreeSet::from_iter(voted) {
+                let voted = BTreeSet::from_iter(voted);
+                if !voted.is_empty() || me.core.knows_of_order_under_way(payer) {
+                    stalled.push(Event::Stalled(payer));
+                }
+                for order in voted {
                     ask_payee(turn, order);
                     let payment = order.payment().filter(|_| order.amount() == 0);
                     empty.extend(payment.map(|(payee, _)| (payer, payee)));
@@ -85,6 +90,6 @@ impl Nudges {
         }
         let clerk_of = |payee| Address::Handset(turn.charter.member(payee).handset);
         let to_members = empty.into_iter().filter(|&(_, payee)| turn.charter.is_member(payee));
-        to_members.map(|(payer, payee)| Event::Abandoned { payer, clerk: clerk_of(payee) }).collect()
+        to_members.map(|(payer, payee)| Event::Abandoned { payer, clerk: clerk_of(payee) }).chain(stalled).collect()
     }
 }

@@ -68,11 +68,7 @@ impl Votes {
         let has_reported = me.core.promise(&mut turn.context(), verified, &mut reports);
         // Its peers may be able to fill a gap, or to end a doubt.
         let gap = (seq > next || !has_reported && me.is_awake()).then_some(Event::Gap);
-        if let Some((round, bearers)) = me.core.doubted_vote_to_own(payer, turn.charter)
-            && let Some(peer) = bearers.iter().choose(turn.dice)
-        {
-            turn.send(me.address_of(peer), Urgency::Payment, &Message::WantPaper { payer, seq: next, round });
-        }
+        ask_after_doubted_vote(turn, me, payer);
         if let Some(reports) = reports.as_ref().filter(|_| has_reported) {
             spread_claim(turn, me, reports);
         }
@@ -90,6 +86,16 @@ impl Votes {
             pass_inquiry(turn, me, opening, asker, trip, reports);
         }
         gap.into_iter().chain([Event::Locked(payer)]).collect()
+    }
+}
+
+/// With the paper behind it, the seat may be able to report that vote as its own.
+pub(super) fn ask_after_doubted_vote(turn: &mut Turn, me: &Replica, payer: MemberId) {
+    if let Some((round, bearers)) = me.core.doubted_vote_to_own(payer, turn.charter)
+        && let Some(peer) = bearers.iter().choose(turn.dice)
+    {
+        let seq = me.core.books().account(payer).next;
+        turn.send(me.address_of(peer), Urgency::Payment, &Message::WantPaper { payer, seq, round });
     }
 }
 

@@ -1,11 +1,9 @@
 //! Only a true deadlock is bypassed.
 
 use harrow_charter::SEATS;
-use harrow_ledger::audit::open_votes;
 use harrow_ledger::papers::{Record, Reports};
 use harrow_ledger::rules::{FINISHING_ROUND, LAST_ROUND, Report};
 use harrow_payments::message::Message;
-use harrow_payments::wallet::Outcome::Completed;
 use itertools::iproduct;
 
 use super::{
@@ -134,30 +132,4 @@ fn a_ward_takes_no_bypass_that_is_forged_or_early_or_has_too_few_reports_or_a_su
         reports(LAST_ROUND, 6, 3, false),
     ];
     assert_eq!(all.map(|it| is_taken_up(&mut exchange, it)), [false, false, false, false, true]);
-}
-
-/// Ann signs once, and nobody lies. The fifth voter dies with the ward's only certificate, Ann opens a round to cancel and
-/// goes away, and Dan loses his handset.
-#[test]
-fn a_payment_whose_only_certificate_is_lost_comes_back_with_its_payer() {
-    let mut exchange = exchange();
-    let request = crate::dead_witnesses::half_pay(&mut exchange, &[0, 1, 2, 3]);
-    let (_, order) = open_votes(&exchange.disks[&exchange.witnesses(ANN)[0]]).unwrap()[0];
-    exchange.lose(|from, _, _| from != GUEST);
-    let certificate = signed_by(&exchange, order, 5);
-    show(&mut exchange, &certificate, BEN);
-    assert_eq!(exchange.balance(BEN), 300);
-    exchange.switch_off(handset(BEN));
-    crate::dead_witnesses::kill(&mut exchange, &[4]);
-    exchange.lose(|_, to, _| to == handset(ANN));
-    exchange.release(ANN, request);
-    exchange.wait_s(600);
-    exchange.switch_off(handset(ANN));
-    exchange.heal();
-    exchange.restart_from(handset(BEN), Default::default());
-    exchange.wait_s(12 * HOUR_S);
-    assert_eq!((exchange.balance(BEN), exchange.is_balance_checked(handset(BEN), BEN)), (0, false));
-    exchange.switch_on(handset(ANN));
-    exchange.wait_s(12 * HOUR_S);
-    assert_eq!((exchange.balance(BEN), exchange.outcome(request)), (300, Some(Completed)));
 }
