@@ -139,7 +139,8 @@ impl Proposer {
             return false;
         }
         let is_vouched = |then: &Charter| paper.is_wards() && paper.is_genuine(then, verifier);
-        let is_signed = !has_lapsed && charter.ever(paper.batch.ward, &others, |then| is_signed(then) || is_vouched(then));
+        let is_signed = !has_lapsed
+            && charter.ever(paper.batch.ward, &others, |then| is_signed(then) || is_vouched(then));
         let payers = [&others[..], &[self.payer]].concat();
         let is_chained = paper.batch.before(place).is_some()
             && (is_signed || charter.ever(paper.batch.ward, &payers, |then| paper.is_signed(then, verifier)));

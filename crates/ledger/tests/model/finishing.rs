@@ -35,7 +35,9 @@ fn ragged(state: &State, round: Round, rival: Option<Value>) -> impl Iterator<It
     let ways = |lock: &Lock| {
         let prevote = rival.filter(|_| round > 0 && lock.vote_in(round).is_none());
         let promises = (round..round + 3).map(|promised| Lock { promised, ..lock.clone() });
-        promises.chain(prevote.map(|it| Lock { promised: round, prevote: Some(it), ..lock.clone() })).collect_vec()
+        promises
+            .chain(prevote.map(|it| Lock { promised: round, prevote: Some(it), ..lock.clone() }))
+            .collect_vec()
     };
     let all = state.survivors.iter().map(ways).multi_cartesian_product();
     all.map(|it| it.into_iter().sorted().collect_vec()).unique()
@@ -80,10 +82,12 @@ fn five_are_too_few_if_the_key_has_split_the_direct_round() {
 fn backs_eggs(lock: &Lock, truths: &[Report], liars: usize) -> bool {
     let round = lock.wards_round();
     let truths = truths.iter().cloned().combinations_with_replacement(SEATS - liars);
-    iproduct!(truths, every_report(round).into_iter().combinations_with_replacement(liars)).any(|(truths, lies)| {
-        let proof = Proof { reports: &[truths, lies].concat(), cleared_in: None };
-        lock.clone().prevote_unsigned(round, &Eggs, &proof).is_ok()
-    })
+    iproduct!(truths, every_report(round).into_iter().combinations_with_replacement(liars)).any(
+        |(truths, lies)| {
+            let proof = Proof { reports: &[truths, lies].concat(), cleared_in: None };
+            lock.clone().prevote_unsigned(round, &Eggs, &proof).is_ok()
+        },
+    )
 }
 
 /// So a payment that was never signed is surely released, and one that has no vote is stopped by a freeze.
@@ -97,13 +101,15 @@ fn two_liars_cannot_have_the_ward_finish_what_no_honest_seat_voted_for_and_three
 fn the_ward_finishes_no_value_from_below_a_certified_claim() {
     let mut lock = Lock::default();
     lock.learn_claim(1);
-    let truths = |voted_in| [None, Some((voted_in, Eggs))].map(|vote| Report { promised: 2, vote, opener: 0 });
+    let truths =
+        |voted_in| [None, Some((voted_in, Eggs))].map(|vote| Report { promised: 2, vote, opener: 0 });
     assert_eq!([0, 1].map(|voted_in| backs_eggs(&lock, &truths(voted_in), 2)), [false, true]);
 }
 
 #[test]
 fn the_ward_uses_up_no_more_than_one_round_however_many_turns_it_takes() {
-    let mut locks = State::after_unmarked(&[Some(Cheese), Some(Cheese), Some(Cheese), Some(Eggs), Some(Void)]).survivors;
+    let mut locks =
+        State::after_unmarked(&[Some(Cheese), Some(Cheese), Some(Cheese), Some(Eggs), Some(Void)]).survivors;
     (0..QUORUM).cycle().take(20).for_each(|asker| assert_eq!(take_turn(&mut locks, asker, None), None));
     assert!(locks.iter().all(|lock| lock.promised == 1), "{locks:?}");
 }

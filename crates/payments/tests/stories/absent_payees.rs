@@ -156,12 +156,17 @@ fn votes_that_nobody_put_together_reach_a_payee_who_asks_nothing() {
 #[test]
 fn and_though_another_payer_in_their_batch_has_moved_to_a_new_key() {
     let mut exchange = stewards_word::exchange();
+    exchange.are_peers_asked = false;
     vote_across_a_cut(&mut exchange, &[ANN, BEN], 500);
     let new_key = Move::sign(ANN, 1, &WORDS, &exchange.charter);
     amend(&mut exchange, Change::Move(new_key), &[]);
     exchange.wait_s(DAY_S);
     assert!(exchange.takings(CAT).iter().any(|it| it.payer == BEN), "Ben's payment has not arrived");
     assert_eq!(exchange.audit().balances[&ANN], 0, "her retired key has paid");
+    // Its seven votes were cast before the move.
+    exchange.are_peers_asked = true;
+    exchange.wait_s(DAY_S);
+    assert_eq!((exchange.audit().balances[&ANN], exchange.balance(CAT)), (-500, 1000));
 }
 
 #[test]

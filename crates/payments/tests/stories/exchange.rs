@@ -253,6 +253,8 @@ pub struct Exchange {
     pub asked_about: BTreeSet<RequestId>,
     /// Whether a witness's question about an open payment reaches its payee, who then has the ward finish it.
     pub are_payees_asked: bool,
+    /// Whether its question reaches its peers, so that the ward finishes an order that is under way.
+    pub are_peers_asked: bool,
     pub is_market_ebbing: bool,
     /// Whether everyone is in a market square, with or without a crowd.
     pub is_in_square: bool,
@@ -326,6 +328,7 @@ impl Exchange {
             are_texts_jammed: false,
             is_held_wanted: None,
             are_payees_asked: true,
+            are_peers_asked: true,
             is_market_ebbing: false,
             is_in_square: false,
             is_market_day: false,
@@ -817,7 +820,9 @@ impl Exchange {
 
     fn deliver(&mut self, from: Address, to: Address, message: &Message) {
         let is_relay = |node: Address| matches!(node, Address::Relay(_));
-        if !self.are_payees_asked && is_relay(from) && matches!(message, Message::Missed { .. }) {
+        if !self.are_payees_asked && is_relay(from) && matches!(message, Message::Missed { .. })
+            || !self.are_peers_asked && matches!(message, Message::WantReport { .. })
+        {
             return;
         }
         let nodes: Vec<_> = self.running.keys().copied().filter(|&node| node != from).collect();

@@ -542,6 +542,7 @@ fn witnesses_that_are_put_back_in_turn_keep_to_a_prevote_through_a_move() {
 #[test]
 fn witnesses_that_are_put_back_in_turn_keep_to_a_vote_though_another_payer_of_its_batch_has_moved() {
     let mut exchange = stewards_word::exchange();
+    exchange.are_peers_asked = false;
     let orders = [ANN, DAN].map(|payer| order(payer, 0, BEN, 5));
     orders.iter().for_each(|it| exchange.switch_off(handset(it.payer)));
     let (witnesses, old) = (exchange.witnesses(ANN), exchange.disks.clone());

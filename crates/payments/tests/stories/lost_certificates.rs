@@ -83,7 +83,8 @@ impl Payer {
             }
             Self::ClaimsALateRoundAtOneSeat => {
                 exchange.switch_off(handset(ANN));
-                let claim = submission(exchange, Order { deed: Deed::Claim, round: 9, ..order(ANN, 0, BEN, 0) }, ANN);
+                let claim =
+                    submission(exchange, Order { deed: Deed::Claim, round: 9, ..order(ANN, 0, BEN, 0) }, ANN);
                 submit_only_to(exchange, &claim, &[6]);
             }
             Self::OpensALateRoundAtOneSeat => {
@@ -164,7 +165,8 @@ fn a_cheats_payment_is_credited_once_its_lost_voters_are_replaced_or_wiped() {
         exchange.heal();
         move_key(&mut exchange, 1..=1);
         exchange.wait_s(3 * HOUR_S);
-        lost.iter().for_each(|&seat| repair(&mut exchange, seat));
+        lost[1..].iter().for_each(|&seat| wipe(&mut exchange, seat));
+        repair(&mut exchange, lost[0]);
         assert_eq!(recover_ben(&mut exchange), (300, true), "{lost:?}");
     }
 }
@@ -214,7 +216,10 @@ fn unsigned_ballot(exchange: &Exchange, order: Order, voters: usize) -> Submissi
         let report = Report { promised: 1, vote: (seat < voters).then_some((0, order)), opener: 0 };
         reports.sign(seat, report, &relay_secret(relay), &exchange.charter);
     }
-    Submission { signature: Signature::NONE, ..ballot(exchange, 1, order, Grounds { reports, clearance: None }) }
+    Submission {
+        signature: Signature::NONE,
+        ..ballot(exchange, 1, order, Grounds { reports, clearance: None })
+    }
 }
 
 #[test]

@@ -107,6 +107,7 @@ fn a_late_certificate_is_shown_at_the_stall_for_as_long_as_the_market_is_on() {
 /// Ann's first order is certified. So much later comes a chain that begins with this one. Returns what she has then paid.
 fn paid_after_chain(first: Order, pause_s: u64) -> i128 {
     let mut exchange = Exchange::new();
+    exchange.are_peers_asked = false;
     exchange.switch_off(handset(ANN));
     let ward = Address::Ward(exchange.charter.member(ANN).ward);
     for orders in [&[order(ANN, 0, BEN, 1)][..], &[first, order(ANN, 1, BEN, 10)]] {

@@ -234,8 +234,10 @@ fn an_abandoned_payment_that_is_marked_is_finished_too() {
     assert_eq!(checked_balance(&mut exchange), Some(900));
 }
 
-/// Ann's replacement opens a round at that number, and is lost too. No witness can then vote in the first.
+/// Ann's replacement opens a round at that number, and is lost too. No witness can then vote in the first,
+/// and the ward's own questions are lost.
 fn abandon_a_later_round(exchange: &mut Exchange) {
+    exchange.are_peers_asked = false;
     exchange.lose(|from, _, message| from == handset(VENDOR) || matches!(message, Message::Reported { .. }));
     exchange.restart_from(handset(ANN), Disk::new());
     exchange.wait_s(3600);
@@ -251,14 +253,14 @@ fn a_day_after_an_abandoned_round() -> Exchange {
 }
 
 #[test]
-#[should_panic(expected = "it is not checked")]
-fn a_payees_balance_is_checked_though_a_payment_with_four_votes_cannot_be_finished() {
+fn a_payees_balance_is_checked_though_its_payer_has_left_a_payment_with_four_votes() {
     let mut exchange = stall(4, false);
     exchange.switch_off(handset(VENDOR));
     abandon_a_later_round(&mut exchange);
+    exchange.are_peers_asked = true;
     exchange.switch_on(handset(VENDOR));
     exchange.wait_s(DAY_S / 2);
-    assert!(checked_balance(&mut exchange).is_some(), "it is not checked");
+    assert_eq!(checked_balance(&mut exchange), Some(400 + 900));
 }
 
 #[test]

@@ -301,6 +301,7 @@ fn a_restart_adds_no_third_vote_to_a_payment_that_is_curbed() {
 fn a_wiped_witness_takes_up_a_curbed_payment_that_three_peers_voted_for() {
     for voters in [[0, 1, 2, 3], [0, 4, 5, 6], [0, 1, 5, 6]] {
         let mut exchange = exchange();
+        exchange.are_peers_asked = false;
         let witnesses = exchange.witnesses(ANN);
         exchange.switch_off(handset(ANN));
         exchange.lose(|from, _, _| from != GUEST);

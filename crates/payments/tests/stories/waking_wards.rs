@@ -167,6 +167,8 @@ fn shed_an_early_freeze(holders: &[usize], shedders: usize, is_wiped: bool) -> E
 fn whichever_three_they_are() {
     for holders in (0..7).combinations(3) {
         let mut exchange = shed_an_early_freeze(&holders, 1, true);
+        // The other four vote, on which the ward would finish the payment.
+        exchange.are_peers_asked = false;
         exchange.pay(ANN, BEN, 100);
         exchange.wait_s(3600);
         assert_eq!(exchange.audit().balances[&BEN], 0, "{holders:?}");

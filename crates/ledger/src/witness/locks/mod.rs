@@ -162,7 +162,8 @@ impl Locks {
             // A claim is no value, so no ballot may put one forward.
             let verdict = verdict.and(if order.is_claim() { Err(Objection::Locked) } else { Ok(()) });
             let prevote = if submission.is_wards() { Lock::prevote_unsigned } else { Lock::prevote };
-            if let Err(objection) = verdict.and_then(|()| prevote(&mut open.lock, batch.round, order, &proof)) {
+            if let Err(objection) = verdict.and_then(|()| prevote(&mut open.lock, batch.round, order, &proof))
+            {
                 objections.insert(place, objection);
             } else if open.lock != before {
                 let key = self.key_for(&paper);

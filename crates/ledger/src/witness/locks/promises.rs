@@ -57,7 +57,12 @@ impl Locks {
     }
 
     /// Grants the round to no device.
-    pub(in crate::witness) fn promise_wards_round(&mut self, payer: MemberId, books: &Books, writes: &mut Writes) {
+    pub(in crate::witness) fn promise_wards_round(
+        &mut self,
+        payer: MemberId,
+        books: &Books,
+        writes: &mut Writes,
+    ) {
         let mut open = self.opened(payer, books);
         if open.lock.promised < open.lock.wards_round() {
             open.lock.promise(open.lock.wards_round());
@@ -84,7 +89,9 @@ impl Locks {
                 .filter(|(_, claim)| claim.is_claim() && is_lawful(claim, it, charter))
                 .map(|(_, claim)| claim.round),
         };
-        let Some(round) = round.filter(|&it| open.lock.promised < it && it < LAST_ROUND) else { return false };
+        let Some(round) = round.filter(|&it| open.lock.promised < it && it < LAST_ROUND) else {
+            return false;
+        };
         self.grant(payer, open, round, paper, writes);
         self.drop_unused_papers(writes);
         true

@@ -90,6 +90,9 @@ impl Nudges {
         }
         let clerk_of = |payee| Address::Handset(turn.charter.member(payee).handset);
         let to_members = empty.into_iter().filter(|&(_, payee)| turn.charter.is_member(payee));
-        to_members.map(|(payer, payee)| Event::Abandoned { payer, clerk: clerk_of(payee) }).chain(stalled).collect()
+        to_members
+            .map(|(payer, payee)| Event::Abandoned { payer, clerk: clerk_of(payee) })
+            .chain(stalled)
+            .collect()
     }
 }

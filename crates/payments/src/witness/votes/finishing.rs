@@ -30,7 +30,8 @@ pub struct Recovery {
 
 impl Recovery {
     fn note(&mut self, seat: Seat, reports: Reports) {
-        let age = |it: &Reports| it.by_seat.get(&seat).map(|it| (it.promised, it.vote.map(|(round, _)| round)));
+        let age =
+            |it: &Reports| it.by_seat.get(&seat).map(|it| (it.promised, it.vote.map(|(round, _)| round)));
         if self.reports.get(&seat).and_then(age) < age(&reports) {
             self.reports.insert(seat, reports);
         }
@@ -46,9 +47,14 @@ impl Votes {
         let next = |payer| me.core.books().account(payer).next;
         self.recoveries.retain(|&payer, it| it.seq == next(payer));
         let seq = next(payer);
-        let recovery = Recovery { seq, reports: BTreeMap::new(), has_shown_cause: false, has_sent_ballot: false };
+        let recovery =
+            Recovery { seq, reports: BTreeMap::new(), has_shown_cause: false, has_sent_ballot: false };
         self.recoveries.insert(payer, recovery);
-        turn.send(Address::Seats(me.ward), Urgency::Payment, &Message::WantReport { payer, seq, cause: None });
+        turn.send(
+            Address::Seats(me.ward),
+            Urgency::Payment,
+            &Message::WantReport { payer, seq, cause: None },
+        );
     }
 
     pub fn hear_want_of_report(
@@ -78,14 +84,18 @@ impl Votes {
     pub fn hear_report(&mut self, turn: &mut Turn, me: &mut Replica, peer: Seat, report: &Reports) -> Events {
         let Reports { payer, seq, .. } = *report;
         let is_wanted = |it: &&mut Recovery| {
-            it.seq == seq && report.by_seat.keys().eq([&peer]) && report.are_genuine(turn.charter, turn.verifier)
+            it.seq == seq
+                && report.by_seat.keys().eq([&peer])
+                && report.are_genuine(turn.charter, turn.verifier)
         };
         let Some(recovery) = self.recoveries.get_mut(&payer).filter(is_wanted) else { return Vec::new() };
         me.note_life(turn.now, peer);
         recovery.note(peer, report.clone());
         me.core.report(&turn.context(), payer, seq).into_iter().for_each(|own| recovery.note(me.seat, own));
         // With fewer in reach no ballot would pass, and a promise would only shut the payer out of the direct round.
-        let Some(reports) = recovery.sum(payer).filter(|it| it.by_seat.len() >= QUORUM) else { return Vec::new() };
+        let Some(reports) = recovery.sum(payer).filter(|it| it.by_seat.len() >= QUORUM) else {
+            return Vec::new();
+        };
         let (round, _) = me.core.locks().round_to_finish_in(payer, me.core.books());
         if !recovery.has_shown_cause
             && round < LAST_ROUND
@@ -95,12 +105,16 @@ impl Votes {
             recovery.has_shown_cause = true;
             ask_for_promises(turn, me, &reports);
         }
-        let ballot = me.core.ballot_to_finish(&turn.context(), &reports).filter(|_| !recovery.has_sent_ballot);
+        let ballot =
+            me.core.ballot_to_finish(&turn.context(), &reports).filter(|_| !recovery.has_sent_ballot);
         let Some(ballot) = ballot else { return Vec::new() };
         recovery.has_sent_ballot = true;
         let payee = ballot.batch.orders[0].payment().map(|(payee, _)| payee);
         let told = payee.filter(|&it| turn.charter.is_member(it)).unwrap_or(payer);
-        vec![Event::Adopted { submission: ballot.into(), clerk: Address::Handset(turn.charter.member(told).handset) }]
+        vec![Event::Adopted {
+            submission: ballot.into(),
+            clerk: Address::Handset(turn.charter.member(told).handset),
+        }]
     }
 }
 

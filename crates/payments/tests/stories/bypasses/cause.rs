@@ -98,7 +98,7 @@ fn a_cheat_cannot_bypass_a_sound_payment_and_so_it_outlives_its_payees_handset()
     try_to_bypass_a_payment(1, 5);
 }
 
-/// See `journal/bugs/27-a-thief-locks-an-account.md`.
+/// It takes a cheat and a lying witness. `journal/finishing.md` proves that no ward can tell which order to finish.
 #[test]
 #[should_panic(expected = "a completed payment has vanished")]
 fn a_payment_outlives_its_payees_handset_though_one_of_its_voters_reports_a_rival() {

@@ -64,7 +64,7 @@ fn close_on_takings(mut exchange: Exchange, theft: impl Fn(&mut Exchange)) -> Ex
         exchange.say(GUEST, witnesses[0], Message::Show { record: Record::Certificate(taking.unwrap()) });
     }
     exchange.wait_s(600);
-    exchange.are_payees_asked = false;
+    (exchange.are_payees_asked, exchange.are_peers_asked) = (false, false);
     theft(&mut exchange);
     exchange.are_payees_asked = true;
     exchange.heal();

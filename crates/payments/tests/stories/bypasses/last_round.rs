@@ -79,12 +79,12 @@ fn end_split(exchange: &mut Exchange, round: Round, voters: &[usize]) {
     let grounds = Grounds { reports: reports.unwrap(), clearance: None };
     let ballot = ballot(exchange, round, order(ANN, 0, DAN, 200), grounds);
     clear_only_for(exchange, &ballot, [0, 1, 2, 3, 4], voters);
-    exchange.are_payees_asked = true;
+    (exchange.are_payees_asked, exchange.are_peers_asked) = (true, true);
 }
 
-/// No payee is asked until the story says so, since Dan would have the ward finish his order as soon as it can.
+/// Nobody is asked until the story says so, since the ward would finish Dan's order as soon as it can.
 fn split_four_to_three(exchange: &mut Exchange) {
-    exchange.are_payees_asked = false;
+    (exchange.are_payees_asked, exchange.are_peers_asked) = (false, false);
     half_steal(exchange, &[(DAN, 200)], &[0, 1, 2, 3]);
     half_steal(exchange, &[(BEN, 300)], &[4, 5, 6]);
     exchange.heal();
@@ -213,6 +213,7 @@ fn a_waking_witness_asks_all_its_peers_if_too_few_have_listed_that_promise() {
 fn a_key_with_no_rounds_left_pays_however_many_have_voted_for_a_thiefs_order() {
     for (voters, round) in iproduct!(0..=SEATS, [FINISHING_ROUND - 1, FINISHING_ROUND]) {
         let mut exchange = exchange();
+        exchange.are_peers_asked = false;
         exchange.switch_off(handset(ANN));
         move_key(&mut exchange, 1..=15);
         half_steal(&mut exchange, &[(DAN, 200)], &Vec::from_iter(0..voters));
@@ -251,7 +252,7 @@ fn with_last_promises(promisers: &[usize], are_payees_asked: bool) -> Exchange {
     exchange.switch_off(handset(ANN));
     move_key(&mut exchange, 1..=1);
     split_four_to_three(&mut exchange);
-    exchange.are_payees_asked = are_payees_asked;
+    (exchange.are_payees_asked, exchange.are_peers_asked) = (are_payees_asked, true);
     let promisers = Vec::from_iter(promisers.iter().map(|&seat| exchange.witnesses(ANN)[seat]));
     exchange.lose(move |from, to, it| {
         let Message::Reported { reports } = it else { return false };
@@ -324,14 +325,12 @@ fn assert_pays_with_five_in_reach(are_payees_asked: bool) {
 }
 
 #[test]
-#[should_panic(expected = "has stopped the account")]
 fn a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two_promises_of_the_last_round() {
     assert_pays_after_two_promises(false);
 }
 
 #[test]
-#[should_panic(expected = "has stopped the account")]
-fn nor_does_it_with_only_five_in_reach() {
+fn a_split_that_has_ended_stops_no_account_with_only_five_in_reach() {
     assert_pays_with_five_in_reach(false);
 }
 
@@ -355,13 +354,14 @@ fn a_number_is_settled_and_not_bypassed_while_five_can_still_vote() {
 #[test]
 fn two_promises_of_the_last_round_bypass_no_payment_that_five_others_have_signed() {
     let mut exchange = with_last_promises(&[4, 5], false);
+    exchange.are_peers_asked = false;
     wipe_seat_6(&mut exchange);
     let reports =
         (0..10).find_map(|_| inquire(&mut exchange, 0, 4100).filter(|it| it.by_seat.len() == SEATS));
     let grounds = Grounds { reports: reports.unwrap(), clearance: None };
     let ballot = ballot(&exchange, 4100, order(ANN, 0, DAN, 200), grounds);
     clear_only_for(&mut exchange, &ballot, [0, 1, 2, 3, 6], &[0, 1, 2, 3, 6]);
-    exchange.are_payees_asked = true;
+    (exchange.are_payees_asked, exchange.are_peers_asked) = (true, true);
     exchange.heal();
     assert!(!pays_without(&mut exchange, &[0]));
     exchange.switch_on(exchange.witnesses(ANN)[0]);

@@ -71,6 +71,7 @@ fn so_is_one_in_which_neither_order_has_three_votes_in_one_round() {
 #[test]
 fn such_a_split_is_settled_and_not_bypassed_if_its_latest_vote_has_a_clearance() {
     let mut exchange = exchange();
+    exchange.are_peers_asked = false;
     exchange.switch_off(handset(ANN));
     move_key(&mut exchange, 1..=1);
     half_steal(&mut exchange, &[(DAN, 200)], &[0, 1]);
