@@ -146,7 +146,7 @@ impl<V: Clone + Eq> Lock<V> {
     /// Prevotes for `value` in `round`, or repeats that same prevote.
     pub fn prevote(&mut self, round: Round, value: &V, proof: &Proof<V>) -> Result<(), Objection> {
         // It has five already, so one more decides nothing. That lets it be cleared again under a new stamp.
-        if proof.cleared_in == Some(round) {
+        if round == self.promised && proof.cleared_in == Some(round) {
             return Ok(());
         }
         if round < self.promised || self.backs_a_rival(round, value) || !proof.clears(round, value) {

@@ -121,7 +121,9 @@ fn an_unsigned_or_cleared_ballot_does_nothing_to_a_lock_that_a_signed_one_would_
         let proof = Proof { reports: &vec![voter; QUORUM], cleared_in: None };
         let [mut signed, mut unsigned, mut cleared] = [(); 3].map(|()| past.lock.clone());
         assert_eq!(signed.prevote(round, &value, &proof), unsigned.prevote_unsigned(round, &value, &proof));
-        assert_eq!(cleared.prevote(round, &value, &Proof { cleared_in: Some(round), ..proof }), Ok(()));
-        assert_eq!((unsigned, cleared), (signed, past.lock));
+        assert_eq!(unsigned, signed);
+        let verdict = cleared.prevote(round, &value, &Proof { cleared_in: Some(round), ..proof });
+        assert_eq!(verdict.is_ok(), round >= past.lock.promised);
+        assert_eq!(cleared, if round == past.lock.promised { past.lock } else { signed });
     }
 }
