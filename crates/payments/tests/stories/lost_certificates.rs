@@ -100,11 +100,8 @@ impl Payer {
 
 type Mishap = (&'static str, fn(&mut Exchange));
 
-const CURBS: [Mishap; 3] = [
-    ("no curb", |_| {}),
-    ("frozen", |it| _ = amend(it, freeze(true), &[])),
-    ("moved", |it| move_key(it, 1..=1)),
-];
+const CURBS: [Mishap; 3] =
+    [("no curb", |_| {}), ("frozen", |it| amend(it, freeze(true), &[])), ("moved", |it| move_key(it, 1..=1))];
 
 fn wipe(exchange: &mut Exchange, seat: usize) {
     exchange.restart_from(exchange.witnesses(ANN)[seat], Default::default());
