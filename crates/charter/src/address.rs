@@ -81,7 +81,7 @@ pub enum Class {
     Ack,
     /// Asks after what is missing, or answers that briefly. Its sender asks again if it is lost.
     Query,
-    /// What goes first: what a witness needs to catch up or, between handsets, an urgent call.
+    /// What goes first: what a witness needs to catch up, the steward's word to stop an account or, between handsets, an urgent call.
     Sync,
 }
 
@@ -103,7 +103,7 @@ pub struct Parcel {
     pub to: Address,
     pub urgency: Urgency,
     pub class: Class,
-    /// For reports only.
+    /// For reports, and for telling a handset what its upkeep costs. It does not go on the air.
     pub purpose: Purpose,
     pub bytes: Vec<u8>,
 }

@@ -290,12 +290,13 @@ fn a_payee_with_no_credit_can_soon_spend_a_payment_from_a_ward_with_dead_witness
     assert!(failures.is_empty(), "{failures:?}");
 }
 
-/// The desk spends its airtime on repeats, and no witness has either curb when the probes come, two hours after the
-/// steward keyed them in. See bug 731 in `docs/known-issues.md`.
+/// In each the valley is so short of airtime that a curb takes over an hour to be decided.
 #[test]
-#[should_panic(expected = "nothing is paid against a curb")]
 fn a_desk_that_is_short_of_airtime_has_its_curbs_heeded_within_two_hours() {
-    assert_eq!(Trial::draw_cold(393, Business::Keeping).with_marks().play(()).failures, [""; 0]);
+    for (seed, business) in [(393, Business::Keeping), (813_274, Business::Keeping), (229, Business::Growing)]
+    {
+        assert_eq!(Trial::draw_cold(seed, business).with_marks().play(()).failures, [""; 0], "{seed}");
+    }
 }
 
 /// In each a payer who has been held up for hours signs while the audit runs.

@@ -8,7 +8,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Steward;
 use harrow_charter::{Address, Charter, Parcel, RelayId, SEATS, Urgency};
 use harrow_ledger::papers::{Wire, page_of};
-use harrow_ledger::witness::{LOG_END, Position, WitnessCore, position};
+use harrow_ledger::witness::{LOG_END, Position, Serial, WitnessCore, position};
 use harrow_payments::{Turn, Witness};
 
 use crate::curbs::Coverage;
@@ -103,15 +103,25 @@ impl Answerer {
         steward: &Steward,
         serial: u64,
         question: &Question,
-        witnesses: &[Witness],
+        witnesses: &mut [Witness],
         condition: (Load, impl FnOnce() -> Symptoms),
     ) -> Option<Charter> {
+        if let Question::Holds(holds) = question {
+            // A deputy can change nothing before taking over.
+            turn.charter.steward().filter(|&it| it == steward)?;
+            let serial = Serial { session: serial >> SERIAL_COUNT_BITS, count: serial };
+            for witness in witnesses.iter_mut() {
+                holds.iter().for_each(|&hold| witness.hold(turn, hold, serial));
+            }
+        }
         let curbed =
             if let Question::Curbs(page) = question { self.coverage.accept(turn, page) } else { None };
         let Some(answer) = self.look_up(turn, question, witnesses, condition) else { return curbed };
         let urgency = match question {
             // A freeze may be waiting for it.
-            Question::Promise { .. } | Question::Accept(_) | Question::Curbs(_) => Urgency::Payment,
+            Question::Promise { .. } | Question::Accept(_) | Question::Curbs(_) | Question::Holds(_) => {
+                Urgency::Payment
+            }
             Question::Report => Urgency::Text,
             _ => if_idle(turn),
         };
@@ -157,6 +167,7 @@ impl Answerer {
             }
             Question::Promise { ballot, edition } => Answer::Vote(self.seat.promise(turn, ballot, edition)),
             Question::Accept(ref proposal) => Answer::Vote(self.seat.accept(turn, proposal)),
+            Question::Holds(_) => Answer::Held,
             Question::Books { ward, from, until, ref held } => {
                 Answer::Books(page(charter, witness_of(ward)?, from, until, held.as_deref())?)
             }

@@ -366,7 +366,7 @@ impl Gossip {
                 self.devices_share.charge(turn);
             }
             let parcel = Message::Amendment(amendment.clone()).to_parcel(to, urgency(to, number));
-            self.budget.charge(turn.now, parcel.bytes.len());
+            self.budget.charge(turn, parcel.bytes.len());
             self.budget.has_reported = false;
             turn.effects.parcels.push(parcel);
         }
@@ -435,7 +435,7 @@ impl Gossip {
                     call.due = self.budget.retry_at(now);
                     continue;
                 }
-                self.budget.charge(now, CALL_BYTES);
+                self.budget.charge(turn, CALL_BYTES);
             }
             let urgency =
                 if call.tries < URGENT_TRIES || !is_device(peer) { Urgency::Payment } else { Urgency::Text };

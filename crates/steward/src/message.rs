@@ -12,7 +12,7 @@ use harrow_charter::{
 };
 use harrow_ledger::amending::{Ballot, Proposal, Testimony};
 use harrow_ledger::papers::{Checkpoint, Cut, Record, RecordKey, Reference};
-use harrow_ledger::witness::{NetPosition, Position};
+use harrow_ledger::witness::{Hold, NetPosition, Position};
 use harrow_payments::Turn;
 use harrow_payments::message::Nonce;
 use serde::{Deserialize, Serialize};
@@ -179,6 +179,8 @@ pub enum Question {
         edition: u32,
     },
     Accept(Proposal<Run>),
+    /// To hold these accounts' payments, until their curbs are decided.
+    Holds(Vec<Hold>),
 }
 
 impl Question {
@@ -194,6 +196,7 @@ pub enum Answer {
     Totals { ward: WardId, name: Reference, page: u32, bytes: Vec<u8> },
     Position { member: MemberId, since: u32, ward: WardId, position: NetPosition },
     Vote(Vote),
+    Held,
 }
 
 impl Answer {

@@ -104,6 +104,8 @@ pub fn time_to_send(bytes: usize) -> Duration {
 pub struct RoutineBudget {
     /// When the bucket will be full again.
     rested: Time,
+    /// What the radio had [repeated](harrow_payments::Carrier::repeated_upkeep) by the last charge.
+    repeats_charged: usize,
     /// Until then the last message may still be queued, and the airtime in hand does not show its cost.
     sent_by: Time,
     /// An amendment is waiting for the budget.
@@ -114,14 +116,14 @@ pub struct RoutineBudget {
 
 impl RoutineBudget {
     pub fn allows(&self, turn: &Turn) -> bool {
-        let has_tokens = self.rested.since(turn.now) < ROUTINE_BYTES.span();
+        let has_tokens = self.rested_at(turn).since(turn.now) < ROUTINE_BYTES.span();
         turn.now >= self.sent_by && (turn.carrier.reserve() >= KEPT_FOR_CURBS || has_tokens)
     }
 
     pub fn allows_decision(&self, turn: &Turn) -> bool {
         let (airtime, tokens) = DECISIONS_LEAD;
         turn.carrier.reserve() + airtime >= KEPT_FOR_CURBS
-            || self.rested.since(turn.now) < ROUTINE_BYTES.span() + tokens
+            || self.rested_at(turn).since(turn.now) < ROUTINE_BYTES.span() + tokens
     }
 
     /// Reports and amendments take turns, or asking who holds an amendment would keep it from being sent.
@@ -130,10 +132,18 @@ impl RoutineBudget {
     }
 
     /// Curbs and spare airtime empty the bucket too, or routine changes would go on to spend the reserve.
-    pub fn charge(&mut self, now: Time, bytes: usize) {
-        self.rested = self.rested.clamp(now, now + ROUTINE_BYTES.span() + DECISIONS_LEAD.1)
+    pub fn charge(&mut self, turn: &Turn, bytes: usize) {
+        let (now, rested) = (turn.now, self.rested_at(turn));
+        self.repeats_charged = turn.carrier.repeated_upkeep();
+        self.rested = rested.clamp(now, now + ROUTINE_BYTES.span() + DECISIONS_LEAD.1)
             + ROUTINE_BYTES.gap * bytes as u32;
         self.sent_by = now + time_to_send(bytes);
+    }
+
+    /// On a faint link, or beside relays that have no airtime for acks, the radio's repeats cost more than the message did.
+    fn rested_at(&self, turn: &Turn) -> Time {
+        let repeats = turn.carrier.repeated_upkeep().wrapping_sub(self.repeats_charged);
+        self.rested + ROUTINE_BYTES.gap * repeats as u32
     }
 
     /// When to try again with what it does not allow now.

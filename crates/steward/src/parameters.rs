@@ -91,3 +91,20 @@ pub(crate) mod deciding {
     /// So many numbers are given up in one run, whatever a seat claims.
     pub const LAPSES_MAX: u32 = 1024;
 }
+
+/// How the desk has a member's witnesses hold their payments.
+pub(crate) mod holds {
+    use harrow_base::Duration;
+    use harrow_payments::Backoff;
+
+    /// A witness that does not answer may be the one that the thief needs, so the gaps stay short.
+    pub const AGAIN: Backoff = Backoff::secs(40, 640);
+    /// A leaving concerns every relay and stops no thief, so its hold is sent only if the decision is this late.
+    pub const LEAVING_WAIT: Duration = Duration::from_secs(900);
+    /// It is well within a hold's life, and makes good a witness's lost disk.
+    pub const RENEWAL_GAP: Duration = Duration::from_secs(6 * 3600);
+    /// So many fit in one frame with the rest of the question.
+    pub const PAGE_MAX: usize = 12;
+    /// An answer to a question before the last so many is dropped.
+    pub const OPEN_MAX: usize = 8;
+}

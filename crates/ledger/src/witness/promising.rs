@@ -41,7 +41,7 @@ impl WitnessCore {
                 && self.doubted_vote_to_own(order.payer, charter).is_some()
                 && !paper.batch.needs_clearance(place)
                 && paper.batch.before(place).is_none_or(is_settled)
-                && !self.abstentions(paper, charter).contains(&order)
+                && !self.abstentions(paper, context).contains(&order)
                 && paper
                     .verify_in_part(charter, verifier)
                     .is_some_and(|it| it.is_current_for(order.payer, charter));

@@ -88,7 +88,7 @@ impl WitnessCore {
             |it: &&Order| !it.is_claim() && self.lost_numbers.bars(context, it.payer, &self.books);
         let is_open = |it: &&Order| it.seq >= self.books.account(it.payer).next;
         let mut barred = BTreeSet::from_iter(orders.iter().filter(is_open).filter(is_barred));
-        barred.extend(self.abstentions(submission, context.charter));
+        barred.extend(self.abstentions(submission, context));
         barred.extend(orders.iter().filter(|it| !is_by_todays_key(it)));
         let footing = |order: &Order| if barred.contains(order) { Footing::Hearsay } else { Footing::Signed };
         let (books, Context { charter, writes, .. }) = (&mut self.books, context);

@@ -42,7 +42,7 @@ impl Relay {
         };
         let amended = self
             .chassis
-            .with_turn(now, |turn| crier.handle_message(turn, *from, message, &self.witnesses, load));
+            .with_turn(now, |turn| crier.handle_message(turn, *from, message, &mut self.witnesses, load));
         if let Some(charter) = amended {
             self.chassis.adopt(charter);
             self.retire_if_replaced();
@@ -70,6 +70,7 @@ impl Relay {
         self.heed_failures(now, None);
         self.check_health(now);
         if let Some(crier) = self.crier.as_mut().filter(|crier| is_due(crier.poll_timeout(), now)) {
+            self.chassis.with_turn(now, |turn| self.witnesses.iter_mut().for_each(|it| it.age_holds(turn)));
             for (parcel, audience) in
                 self.chassis.with_turn(now, |turn| crier.handle_timeout(turn, &self.witnesses))
             {

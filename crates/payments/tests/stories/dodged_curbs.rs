@@ -184,7 +184,9 @@ fn an_old_question_that_is_played_again_after_a_restart_lifts_no_freeze() {
         exchange.with_wallet(DAN, |_, turn| {
             let start = harrow_base::Start::Restart;
             let mut crier = Crier::new(turn, relay, relay_secret(relay), &disk, start).unwrap().unwrap();
-            questions.into_iter().for_each(|it| _ = crier.handle_message(turn, handset(DAN), it, &[], load));
+            questions
+                .into_iter()
+                .for_each(|it| _ = crier.handle_message(turn, handset(DAN), it, &mut [], load));
             turn.effects.parcels.clear();
         });
         harrow_steward::restore_curbs(&charter, &exchange.copy_disk(DAN)).unwrap().unwrap().is_frozen(BEN)

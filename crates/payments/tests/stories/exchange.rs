@@ -778,6 +778,10 @@ impl Exchange {
         self.with_machine(relay, |machine, _| machine.witness().start_lying());
     }
 
+    pub fn with_witness(&mut self, relay: Address, act: impl FnOnce(&mut Witness, &mut Turn)) {
+        self.with_machine(relay, |machine, turn| act(machine.witness(), turn));
+    }
+
     pub fn vouch_for_disk(&mut self, relay: Address) {
         self.with_machine(relay, |machine, turn| machine.witness().vouch_for_disk(turn));
     }

@@ -1,5 +1,6 @@
 //! Amendments, racing with payments. Here they reach every node at once, but for those that a story holds back.
 
+mod holds;
 mod openings;
 
 use harrow_base::disk::Disk;

@@ -74,18 +74,37 @@ impl SignUpDay {
         self.seats().map(|seat| &**simulation.relay(seat.into()).unwrap().charter())
     }
 
-    /// A copy of the member's key, which the desk cannot tell of any curb, pays 10.00 before the admissions and again five
-    /// minutes after the curb. Returns the curb's progress at that time.
-    fn stops_a_thief(&self, curb: Change) -> Progress {
-        let (charter, deadline) = (&self.founded.charter, self.curbed_at + FIVE_MINUTES);
+    /// A copy of the member's key, which the desk cannot tell of any curb, pays 10.00 at each of these times.
+    fn thefts(&self, times: impl IntoIterator<Item = u64>) -> Vec<(u64, Verb)> {
+        let charter = &self.founded.charter;
         let member = charter.member(self.far);
         let spot = charter.survey.site(charter.handset(member.handset).home).name.to_owned();
-        let steal = |id: &str| {
+        let steal = |at: u64| {
             let (payer, handset) = (member.name.to_owned(), Some("thief".into()));
-            Verb::Pay { id: id.into(), payer, payee: "m0".into(), amount: 1000, handset }
+            (at, Verb::Pay { id: format!("theft{at}"), payer, payee: "m0".into(), amount: 1000, handset })
         };
         let copy = Verb::Clone { member: member.name.to_owned(), handset: "thief".into(), spot };
-        let scenario = self.scenario([(10, copy), (20, steal("before")), (deadline, steal("after"))]);
+        [(10, copy)].into_iter().chain(times.into_iter().map(steal)).collect()
+    }
+
+    /// Which payments arrive, while three seats of the steward's ward are dead and so the curb is never decided.
+    fn paid_while_undecided(&self, curb: Change, events: Vec<(u64, Verb)>) -> Vec<bool> {
+        let (charter, end) = (&self.founded.charter, events.iter().map(|it| it.0).max().unwrap() + HOUR);
+        let deciders = Vec::from_iter(
+            charter.witnesses(STEWARD).iter().copied().filter(|it| !self.seats().contains(it)),
+        );
+        let scenario =
+            self.scenario(deaths(self.curbed_at - 1200, &deciders[..3], charter).into_iter().chain(events));
+        let mut simulation = play(&scenario, &self.tasks(&scenario, [(self.curbed_at, curb)]), end);
+        assert_eq!(last_progress(&scenario, &simulation).wait, Some(Wait::Decision));
+        let run = simulation.take_stock();
+        Fates::of(&scenario, &run.record).payments.iter().map(|it| it.arrived.is_some()).collect()
+    }
+
+    /// The thief pays before the admissions, and again five minutes after the curb. Returns the curb's progress at that time.
+    fn stops_a_thief(&self, curb: Change) -> Progress {
+        let deadline = self.curbed_at + FIVE_MINUTES;
+        let scenario = self.scenario(self.thefts([20, deadline]));
         let mut simulation = play(&scenario, &self.tasks(&scenario, [(self.curbed_at, curb)]), deadline);
         let progress = last_progress(&scenario, &simulation);
         play_on(&mut simulation, deadline + HOUR);
@@ -128,6 +147,33 @@ fn a_move_stops_the_old_key_within_five_minutes_and_is_in_force_only_once_the_ne
         witnesses == 7 && matches!(wait, Some(Wait::NewKey { earlier: 20..=40 })),
         "{witnesses}, {wait:?}"
     );
+}
+
+#[test]
+fn a_curb_that_cannot_be_decided_stops_a_thief_within_two_minutes() {
+    let day = SignUpDay::new(40, 0);
+    let proof = Move::sign(day.far, 1, &day.founded.member_words(day.far), &day.founded.charter);
+    let thefts = day.thefts([day.curbed_at - 600, day.curbed_at + 120]);
+    let curbs = [day.freeze(true), day.limit(1500), Change::Move(proof), day.limit(4000)];
+    let paid = curbs.into_par_iter().map(|curb| day.paid_while_undecided(curb, thefts.clone()));
+    assert_eq!(paid.collect::<Vec<_>>(), [[true, false], [true, false], [true, false], [true, true]]);
+}
+
+#[test]
+fn the_desk_renews_a_hold_for_as_long_as_its_curb_waits_though_it_restarts() {
+    let day = SignUpDay::new(40, 0);
+    let mut events = day.thefts([day.curbed_at - 600, day.curbed_at + 2 * DAY + 2 * HOUR]);
+    events.extend(restart_desk(day.curbed_at + HOUR, 0.0));
+    assert_eq!(day.paid_while_undecided(day.freeze(true), events), [true, false]);
+}
+
+#[test]
+fn a_leaving_that_cannot_be_decided_stops_payments_to_the_member_within_two_hours() {
+    let (day, leaver) = (SignUpDay::new(40, 0), BEN);
+    let payments = [(1, day.curbed_at - 600), (2, day.curbed_at + 2 * HOUR)];
+    let payments = payments.map(|(id, at)| (at, pay(id, day.far, leaver, 100)));
+    let leaving = Change::Membership { member: leaver, membership: Membership::Leaving };
+    assert_eq!(day.paid_while_undecided(leaving, payments.into()), [true, false]);
 }
 
 #[test]

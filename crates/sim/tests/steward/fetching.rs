@@ -42,7 +42,7 @@ fn a_lodgers_admission_and_all_before_it_go_as_payments_to_their_household_alone
         };
         let secret = Secret::from_seed(&scenario.relay_seed(RelayId(0)));
         let mut relay = Crier::new(turn, RelayId(0), secret, &Disk::new(), Start::Founding).unwrap().unwrap();
-        relay.handle_message(turn, Address::Handset(asker), Message::Want { number }, &[], LOAD);
+        relay.handle_message(turn, Address::Handset(asker), Message::Want { number }, &mut [], LOAD);
         effects.parcels[0].urgency
     };
     assert_eq!(
@@ -104,7 +104,7 @@ fn are_answered(question: &Message, has_poser: bool) -> [bool; 2] {
         let secret = Secret::from_seed(&scenario.relay_seed(id));
         let mut relay = Crier::new(turn, id, secret, &Disk::new(), Start::Founding).unwrap().unwrap();
         let notice = Message::Cried(ben.notices().remove(0));
-        relay.handle_message(turn, Address::Relay(RelayId(1)), notice, &[], LOAD);
+        relay.handle_message(turn, Address::Relay(RelayId(1)), notice, &mut [], LOAD);
         relay
     };
     let start_s = u64::from(ben.notices()[0].issued_s);
@@ -115,7 +115,7 @@ fn are_answered(question: &Message, has_poser: bool) -> [bool; 2] {
         let posed = [guest, Address::Relay(RelayId(1))].into_iter().filter(|_| has_poser);
         let askers = posed.chain(handsets.into_iter().filter(|_| matches!(number, 365 | 375)));
         let ask = |turn: &mut Turn| {
-            askers.for_each(|from| _ = relay.handle_message(turn, from, question.clone(), &[], LOAD));
+            askers.for_each(|from| _ = relay.handle_message(turn, from, question.clone(), &mut [], LOAD));
             relay.handle_timeout(turn, &[]);
         };
         let said = turn(dice, start_s + 10 * u64::from(number), charter, ask).1.into_iter();

@@ -21,7 +21,7 @@ fn amendments_drawn_by_a_poser(address: impl Fn(&Charter, u16) -> Address) -> us
     let load = Load { airtime_left_percent: 100, queued: 0, battery_percent: None };
     let drawn_in = |minute: u16| {
         let (from, want) = (address(&charter, minute), Message::Want { number: 1 });
-        let ask = |turn: &mut Turn| relays[0].handle_message(turn, from, want, &[], load);
+        let ask = |turn: &mut Turn| relays[0].handle_message(turn, from, want, &mut [], load);
         turn(&mut dice, u64::from(minute) * 60, &charter, ask).1.len()
     };
     (0..60).map(drawn_in).sum()
@@ -55,7 +55,7 @@ fn signed_wants(scenario: &Scenario) -> Vec<Message> {
         let secret = Secret::from_seed(&scenario.relay_seed(RelayId(1)));
         let mut relay = Crier::new(turn, RelayId(1), secret, &Disk::new(), Start::Founding).unwrap().unwrap();
         let claim = Message::Edition { edition: 1, is_question: false };
-        relay.handle_message(turn, Address::Relay(RelayId(0)), claim, &[], load)
+        relay.handle_message(turn, Address::Relay(RelayId(0)), claim, &mut [], load)
     };
     (0..60).map(|_| turn(&mut dice, 0, &scenario.charter, ask).1.remove(0).1).collect()
 }
@@ -67,7 +67,7 @@ fn amendments_drawn_by(wants: &[Message], wires: &mut Wires) -> usize {
     let drawn_by = |want: &Message| {
         *now_s += 60;
         let from = Address::Relay(RelayId(1));
-        let ask = |turn: &mut Turn| relays[0].handle_message(turn, from, want.clone(), &[], load);
+        let ask = |turn: &mut Turn| relays[0].handle_message(turn, from, want.clone(), &mut [], load);
         turn(dice, *now_s, charter, ask).1.len()
     };
     wants.iter().map(drawn_by).sum()
@@ -122,7 +122,8 @@ fn a_relay_that_is_far_behind_catches_up_though_a_poser_repeats_its_requests() {
     let (mut answers, mut drawn) = (vec![Message::Edition { edition: 40, is_question: false }], 0);
     for now_s in 0..60 {
         let (amended, said) = turn(&mut dice, now_s, &behind, |turn| {
-            let amended = answers.pop().and_then(|it| relays[1].handle_message(turn, source, it, &[], load));
+            let amended =
+                answers.pop().and_then(|it| relays[1].handle_message(turn, source, it, &mut [], load));
             if amended.is_none() {
                 relays[1].handle_timeout(turn, &[]);
             }
@@ -131,7 +132,8 @@ fn a_relay_that_is_far_behind_catches_up_though_a_poser_repeats_its_requests() {
         behind = amended.unwrap_or(behind);
         for (_, request) in said.into_iter().filter(|(to, _)| *to == source) {
             for _ in 0..6 {
-                let ask = |turn: &mut Turn| relays[0].handle_message(turn, asker, request.clone(), &[], load);
+                let ask =
+                    |turn: &mut Turn| relays[0].handle_message(turn, asker, request.clone(), &mut [], load);
                 let said = turn(&mut dice, now_s, &ahead, ask).1.into_iter();
                 for (_, answer) in said.filter(|(_, it)| matches!(it, Message::Amendment(_))) {
                     (answers, drawn) = (vec![answer], drawn + 1);

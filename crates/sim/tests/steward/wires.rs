@@ -121,7 +121,7 @@ impl<'a> Wires<'a> {
         let (dice, mut effects) = (&mut self.dice, Effects::default());
         let (known, verifier, carrier) = (&self.charter.0, &Pairings, &Idle);
         let own = &mut Turn { now, charter: known, verifier, carrier, dice, effects: &mut effects };
-        self.relays[relay.index()].handle_message(own, Address::Handset(*handset), question, &[], load);
+        self.relays[relay.index()].handle_message(own, Address::Handset(*handset), question, &mut [], load);
         effects.writes.apply_to(&mut self.disks[relay.index()]);
         let parcel = effects.parcels.pop()?;
         let (from, answer) = (Address::Relay(relay), Message::from_bytes(&parcel.bytes)?);

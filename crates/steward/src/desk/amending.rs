@@ -6,6 +6,7 @@ use core::ops::RangeInclusive;
 use harrow_base::Duration;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Membership};
 use harrow_charter::{Address, Charter, HandsetId, MemberId, QUORUM, RelayId, Urgency};
+use harrow_ledger::witness::Ban;
 use harrow_payments::Turn;
 
 use super::proposer::Means;
@@ -103,17 +104,30 @@ impl Desk {
     fn enqueue(&mut self, turn: &mut Turn, change: Change) -> Result<(), TaskError> {
         let amendment = Amendment::sign(change, &self.asker.secret, self.draft(turn.charter));
         self.queue.push(turn, &amendment)?;
-        if let Some(curb) = self.draft(turn.charter).curb_of(&amendment) {
-            self.reports.rank(turn.now, curb);
-        }
+        self.rank(turn, &amendment);
         self.proposer.hasten(turn.now);
         Ok(())
+    }
+
+    /// For a change in the queue. Witnesses are told to hold what it will forbid, unless it is one of a sheet of limits.
+    pub(super) fn rank(&mut self, turn: &Turn, amendment: &Amendment) {
+        let draft = self.queue.draft(turn.charter);
+        if let Some(curb) = draft.curb_of(amendment) {
+            self.reports.rank(turn.now, curb);
+            if self.reports.is_expedited(curb) {
+                let ban = curb.limit.map_or(Ban::Paying, Ban::PayingBeyond);
+                self.holds.add(turn.now, curb.number, curb.member, ban, draft);
+            }
+        } else if let Change::Membership { member, membership: Membership::Leaving } = amendment.change {
+            self.holds.add(turn.now, amendment.number, member, Ban::PayingAndBeingPaid, draft);
+        }
     }
 
     /// Called after each task, message and timeout. Returns the charter with the next amendment that is decided, which
     /// the node must take up before it calls again.
     pub fn poll_amendment(&mut self, turn: &mut Turn, reader: &mut Reader) -> Option<Charter> {
         self.asking_as.as_ref()?;
+        self.holds.handle_timeout(turn, &mut self.asker, &mut reader.gossip.budget);
         let amendment = self.advance(turn, reader).or_else(|| {
             let change = self.own_change(turn.charter)?;
             // Only a takeover can be refused, by a charter that has since given its key to another. It is then given up.

@@ -181,7 +181,7 @@ impl Proposer {
             }
             let asked = self.canvass.handle_timeout(turn, means.asker, !means.queue.waiting().is_empty());
             if let Phase::Proposing { proposal, .. } = &self.phase {
-                (0..asked).for_each(|_| means.budget.charge(turn.now, QUESTION_BYTES + bytes_of(proposal)));
+                (0..asked).for_each(|_| means.budget.charge(turn, QUESTION_BYTES + bytes_of(proposal)));
             }
             // The question just put may have been a seat's last chance.
             if asked == 0 {
@@ -300,7 +300,7 @@ impl Proposer {
         self.canvass.reword(turn.charter, means.asker, Some(Question::Accept(proposal.clone())));
         let bytes = QUESTION_BYTES + bytes_of(&proposal);
         self.canvass.send_round(turn, means.asker, CIRCUIT_WAIT + time_to_send(QUORUM * bytes));
-        means.budget.charge(turn.now, bytes + CIRCUIT_OVERHEAD_BYTES);
+        means.budget.charge(turn, bytes + CIRCUIT_OVERHEAD_BYTES);
         self.phase = Phase::Proposing { proposal, is_new };
         true
     }

@@ -282,14 +282,18 @@ impl Reports {
                 (round.queued_until, round.queued_for) = (now + QUEUE_LIFE, need);
                 Urgency::Payment
             };
-            round.open.push_back((asker.ask(turn, relay, question, urgency), turn.date()));
+            let serial = match need {
+                Need::Curb => asker.ask_first(turn, relay, question),
+                _ => asker.ask(turn, relay, question, urgency),
+            };
+            round.open.push_back((serial, turn.date()));
             let was_in_vain = round.is_awaited && tries > round.in_vain;
             round.in_vain += u32::from(is_prompt && is_in_touch && was_in_vain);
             round.open.drain(..round.open.len().saturating_sub(OPEN_MAX));
             (round.is_awaited, round.due, round.tries) = (true, need.ask_again_at(turn, tries), tries + 1);
         }
         if bytes > 0 {
-            budget.charge(now, bytes);
+            budget.charge(turn, bytes);
         }
     }
 

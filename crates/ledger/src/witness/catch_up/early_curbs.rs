@@ -11,6 +11,7 @@ use harrow_charter::Charter;
 use harrow_charter::stewardship::Curb;
 
 use super::{Comparison, Memory, includes_a_signer};
+use crate::Context;
 use crate::papers::{Order, Seat, Submission, Wire};
 use crate::rules::Objection;
 use crate::witness::WitnessCore;
@@ -98,23 +99,27 @@ impl WitnessCore {
         self.catch_up.memory == Memory::Lost || heard.are_any_heeded()
     }
 
-    /// The orders that only such curbs forbid.
+    /// The orders that only such curbs, or the desk's holds, forbid.
     pub(in crate::witness) fn abstentions<'a>(
         &self,
         submission: &'a Submission,
-        charter: &Charter,
+        context: &Context,
     ) -> Vec<&'a Order> {
-        let orders = &submission.batch.orders;
-        let concerns = |curb: &Curb| orders.iter().any(|it| it.payer == curb.member);
-        let heeded = Vec::from_iter(self.catch_up.peers_curbs.heeded().filter(concerns));
-        if heeded.is_empty() {
-            return Vec::new();
-        }
-        let curbed = charter.with_curbs_ahead(heeded);
+        let (orders, charter) = (&submission.batch.orders, context.charter);
+        let heeded = Vec::from_iter(self.catch_up.peers_curbs.heeded());
         let is_forbidden = |order: &&Order| {
-            let chain = self.books.chain_before(order, orders);
-            [charter, &curbed].map(|it| self.books.admits(order, &chain, submission.is_under_way(), it))
-                == [Ok(()), Err(Objection::Funds)]
+            let stated = heeded.iter().copied().filter(|it| it.member == order.payer);
+            let curbs = Vec::from_iter(stated.chain(self.holds.curbs_on(order, context)));
+            let admits = |charter: &Charter| {
+                self.books.admits(
+                    order,
+                    &self.books.chain_before(order, orders),
+                    submission.is_under_way(),
+                    charter,
+                )
+            };
+            !curbs.is_empty()
+                && [charter, &charter.with_curbs_ahead(curbs)].map(admits) == [Ok(()), Err(Objection::Funds)]
         };
         orders.iter().filter(is_forbidden).collect()
     }

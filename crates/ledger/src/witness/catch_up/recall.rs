@@ -190,9 +190,7 @@ impl WitnessCore {
                 paper.orders().iter().copied().filter(|it| self.recallers(it) >= RECALLERS_MIN).collect();
             let uncurbed = self.uncurbed(&paper, &lawful, context.charter);
             let abstentions = match &paper {
-                Paper::Submission(it) => {
-                    Vec::from_iter(self.abstentions(it, context.charter).into_iter().copied())
-                }
+                Paper::Submission(it) => Vec::from_iter(self.abstentions(it, context).into_iter().copied()),
                 Paper::Opening(_) => Vec::new(),
             };
             let is_first_round = paper.turn().0 == 0;
