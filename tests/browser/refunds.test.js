@@ -27,8 +27,9 @@ test("a refund that is interrupted says how to repeat it", async ({ valley }) =>
   const { folder } = await valley.handset("Bruno");
   const command = spawn(PROGRAM, ["refund", "Hugo", "0", "--amount", "3", "--handset", folder]);
   const said = Promise.all([text(command.stdout), text(command.stderr)]);
+  const refund = async () => (await valley.api("Bruno", "/v1/payments")).body.find(({ amount }) => amount === 300);
   let made;
-  while (!made) made = (await valley.api("Bruno", "/v1/payments")).body.find(({ amount }) => amount === 300);
+  await expect.poll(async () => (made = await refund()), { intervals: [0] }).toBeDefined();
   command.kill();
   // Its answer may just have come, and names the id too.
   expect((await said).join("")).toContain(String(made.id));

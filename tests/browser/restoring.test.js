@@ -320,6 +320,7 @@ for (const isAnswered of [true, false]) {
     } else {
       await valley.mischief({ do: "kill", node: (await valley.handset("Hugo")).name });
       const state = await sell();
+      expect(["waiting", "cancelled"]).toContain(state);
       test.fail();
       expect(state).toBe("cancelled");
     }

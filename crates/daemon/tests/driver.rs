@@ -17,6 +17,10 @@ use harrow_daemon::{Clock, Folder, Keys, MarkMemory, Snapshot, Store};
 use harrow_node::{Node, Notice, Output};
 use harrow_radio::{Event, Plan, Radio};
 
+use self::deadline::Deadline;
+
+#[path = "nodes/deadline.rs"]
+mod deadline;
 #[path = "driver/marks.rs"]
 mod marks;
 
@@ -305,7 +309,10 @@ async fn a_node_restarts_to_follow_a_lasting_step_either_way() {
         let wound = Wound::start().await;
         assert_eq!(wound.after(0, unix_s).await, 1000);
         wound.wind(60, unix_s + 60);
-        while wound.node.handle.ask(|turn| turn.node.start).await != Ok(Start::Restart) {}
+        let deadline = Deadline::start();
+        while wound.node.handle.ask(|turn| turn.node.start).await != Ok(Start::Restart) {
+            deadline.pause().await;
+        }
         assert_eq!(wound.after(0, unix_s + 60).await, unix_s + 60);
         assert_eq!(wound.node.stop().await, (Start::Restart, 1));
     }
@@ -322,7 +329,10 @@ async fn a_machine_that_is_built_afresh_is_told_for_how_long_its_disk_has_forgot
 
     wound.after(0, YEAR_S).await;
     wound.wind(60, YEAR_S + 60);
-    while handle.ask(|turn| turn.now.as_secs()).await != Ok(YEAR_S + 60) {}
+    let deadline = Deadline::start();
+    while handle.ask(|turn| turn.now.as_secs()).await != Ok(YEAR_S + 60) {
+        deadline.pause().await;
+    }
     assert_eq!(running_s().await, Ok(660));
 
     wound.node.promise(2).await;

@@ -12,6 +12,8 @@ use harrow_scenario::{Draft, Figures, NodeId, Scenario, Seen, Usage, promises};
 use harrow_sim::mischief::{Mischief, Prank, Trip};
 use harrow_sim::{Happening, Run, Simulation, Watcher};
 
+mod known;
+
 const QUIET: Recipe = Recipe { handsets: 3, members: 3, payments: 0, texts: 0, ..Recipe::HAMLET };
 
 fn play(draft: &Draft) -> (Scenario, Run) {
@@ -315,13 +317,13 @@ fn an_overload_drains_within_two_days() {
 #[test]
 #[should_panic(expected = "the backlog has not cleared")]
 fn an_overload_drains_in_the_six_hours_that_a_scenario_allows() {
-    assert!(overload(8, None).is_empty(), "the backlog has not cleared");
+    assert!(!known::breaks_only(&overload(8, None), known::PROGRESS), "the backlog has not cleared");
 }
 
 #[test]
 #[should_panic(expected = "the backlog has not cleared")]
 fn an_overload_drains_in_those_six_hours_on_one_channel() {
-    assert!(overload(1, None).is_empty(), "the backlog has not cleared");
+    assert!(!known::breaks_only(&overload(1, None), known::PROGRESS), "the backlog has not cleared");
 }
 
 /// A member with no credit is paid while their handset is off. The two wards exchange totals, and then the payer and their

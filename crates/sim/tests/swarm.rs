@@ -9,6 +9,10 @@ use harrow_sim::mischief::{Mischief, Prank};
 use harrow_sim::swarm::{Business, Coverage, Trial, Verdict, replay_command};
 use rayon::prelude::*;
 
+use self::known::{LEAVING, PROGRESS, breaks_only};
+
+mod known;
+
 #[test]
 fn the_promises_hold_through_every_storm() {
     let failures: Vec<_> = (1..=200u64)
@@ -35,12 +39,12 @@ fn and_where_nodes_keep_marks() {
 
 /// In each, a payment by or to the leaver stays pending for hours, which holds the leaving up.
 #[test]
-#[should_panic(expected = "a member who is leaving has left if")]
+#[should_panic(expected = "the leaving is held up")]
 fn a_member_at_zero_has_left_by_the_end_of_a_storms_peace() {
     let cold = |seed| Trial::draw_cold(seed, Business::Growing).with_marks();
-    for trial in [Trial::draw_for(273, Business::Growing, None), cold(97), cold(420)] {
-        assert_eq!(trial.play(()).failures, [""; 0]);
-    }
+    let trials = [Trial::draw_for(273, Business::Growing, None), cold(97), cold(420)];
+    let held_up = trials.map(|trial| breaks_only(&trial.play(()).failures, &[LEAVING]));
+    assert_eq!(held_up, [false; 3], "the leaving is held up");
 }
 
 /// A second device claims before it signs. So among honest witnesses it finds a half-done order, and takes it to a later
@@ -104,10 +108,11 @@ fn without_keepers(mut trial: Trial) -> Trial {
 #[should_panic(expected = "a ward waits for its keepers")]
 fn and_though_no_keeper_comes_to_the_rest() {
     let needs_keepers = |seed| {
-        let holds = |trial: Trial| trial.play(()).failures.is_empty();
-        !holds(without_keepers(Trial::draw_with_deaths(seed))) && holds(Trial::draw_with_deaths(seed))
+        let waits = |trial: Trial| breaks_only(&trial.play(()).failures, PROGRESS);
+        waits(without_keepers(Trial::draw_with_deaths(seed))) && !waits(Trial::draw_with_deaths(seed))
     };
-    assert!(!(1..=200u64).into_par_iter().any(needs_keepers), "a ward waits for its keepers");
+    let seeds: Vec<_> = (1..=200u64).into_par_iter().filter(|&seed| needs_keepers(seed)).collect();
+    assert!(seeds.is_empty(), "a ward waits for its keepers in {seeds:?}");
 }
 
 #[test]
@@ -309,9 +314,11 @@ fn an_audit_gives_the_balances_of_its_moment_though_payments_are_made_while_it_r
 /// Three witnesses have voted for a thief's order when the power fails, and a move overtakes it. One seat lies.
 /// See bug 442 in `docs/known-issues.md`.
 #[test]
-#[should_panic(expected = "nothing stays pending (robbed-pays)")]
+#[should_panic(expected = "the robbed member waits")]
 fn a_robbed_member_pays_with_the_new_key_after_a_power_cut() {
-    assert_eq!(Trial::draw_cold(120, Business::Keeping).play(()).failures, [""; 0]);
+    let failures = Trial::draw_cold(120, Business::Keeping).play(()).failures;
+    let is_pending = failures.iter().any(|it| it == "broken: nothing stays pending (robbed-pays)");
+    assert!(!(breaks_only(&failures, PROGRESS) && is_pending), "the robbed member waits");
 }
 
 #[test]

@@ -16,7 +16,8 @@ mod rehearsals;
 mod upgrades;
 
 use std::io::{BufRead, BufReader};
-use std::process::{Child, ChildStdout, Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use harrow_scenario::draw::Recipe;
@@ -59,20 +60,22 @@ fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 /// A program that runs beside the test, and is killed when this is dropped.
-struct Running(Child, BufReader<ChildStdout>);
+struct Running(Child, Receiver<String>);
 
 impl Running {
     fn start(command: &mut Command) -> Self {
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
-        let output = BufReader::new(child.stdout.take().unwrap());
-        Self(child, output)
+        let (output, (sender, lines)) = (BufReader::new(child.stdout.take().unwrap()), channel());
+        std::thread::spawn(move || output.lines().map_while(Result::ok).try_for_each(|it| sender.send(it)));
+        Self(child, lines)
     }
 
     /// All that it says, up to and with the line that holds `words`.
     fn says(&mut self, words: &str) -> String {
-        let mut said = String::new();
+        let (mut said, began) = (String::new(), Instant::now());
         while !said.contains(words) {
-            assert_ne!(self.1.read_line(&mut said).unwrap(), 0, "it ended without {words:?}:\n{said}");
+            let line = self.1.recv_timeout(PATIENCE.saturating_sub(began.elapsed()));
+            said += &(line.unwrap_or_else(|why| panic!("it never said {words:?} ({why}):\n{said}")) + "\n");
         }
         said
     }

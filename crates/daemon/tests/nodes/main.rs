@@ -5,6 +5,7 @@ mod audits;
 mod browser;
 mod charters;
 mod dates;
+mod deadline;
 mod doors;
 mod exchanges;
 mod forged_backups;

@@ -1,7 +1,6 @@
 //! A blank handset that keeps a mark, in a file that stands for its clock's RAM.
 
 use std::fs;
-use std::time::Duration;
 
 use harrow_base::disk::Table;
 use harrow_charter::signature::Pairings;
@@ -12,6 +11,7 @@ use harrow_ledger::continuity::{RunTable, run_table};
 use harrow_ledger::wallet::Epoch;
 use serde_json::{Value, json};
 
+use crate::deadline::Deadline;
 use crate::support::{blank_payee, folder, rows_of, steward, unpack, with_steward};
 
 const HELD: Table<MemberId, (Epoch, u32)> = run_table(RunTable::HeldEpochs);
@@ -41,8 +41,9 @@ async fn joins_with_no_claim(is_put_back: bool) -> bool {
     handset.visit().upload::<Value>("/v1/recovery/charter", charter.to_file()).await.unwrap();
     handset.post::<Value>("/v1/recovery/words", &json!({ "words": drawn, "new_pin": "2580" })).await.unwrap();
     handset.visit().upload::<Value>("/v1/recovery/finish?first=true", Vec::new()).await.unwrap();
+    let deadline = Deadline::start();
     while handset.status().await.is_err() {
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        deadline.pause().await;
     }
     HELD.load::<Vec<_>>(&rows_of(&folder)).unwrap() == [(member, (Epoch::NATIVE, 0))]
 }

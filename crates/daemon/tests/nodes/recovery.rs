@@ -2,8 +2,6 @@
 
 mod offices;
 
-use std::time::Duration;
-
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::keys::{Secret, Words};
 use harrow_charter::signature::Pairings;
@@ -13,6 +11,7 @@ use harrow_daemon::{Client, ClientError, Snapshot, Visit, backup, expected};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::deadline::Deadline;
 use crate::support::{
     AMENDMENTS, blank_payee, claim, folder, freeze, get, join, join_household, planted_by_ann, proceed,
     sealed_by_ann, steward, unlock, unpack, with_steward,
@@ -30,8 +29,9 @@ async fn whoever_is_recovered_on_a_used_handset_is_shown_nothing_of_its_last_own
         client.post::<Value>("/v1/recovery/words", &claim(7)).await.unwrap();
         let mut visit = client.visit();
         visit.upload::<Value>("/v1/recovery/finish", Vec::new()).await.unwrap();
+        let deadline = Deadline::start();
         while client.status().await.is_err() {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+            deadline.pause().await;
         }
         let unlocked: Value = client.post("/v1/unlock", &json!({ "pin": "2580" })).await.unwrap();
         visit.session = unlocked["session"].as_str().map(String::from);
@@ -78,8 +78,9 @@ async fn desk_recovered_by_ann(valley: &TempDir, host: &str) -> (Client, Visit, 
     let client = blank_payee(valley, &charter).await;
     client.post::<Value>("/v1/recovery/words", &claim(7)).await.unwrap();
     client.visit().upload::<Value>("/v1/recovery/finish", Vec::new()).await.unwrap();
+    let deadline = Deadline::start();
     while client.status().await.is_err() {
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        deadline.pause().await;
     }
     let ann = unlock(&client, "Ann").await;
     (client, ann, charter)
@@ -159,8 +160,9 @@ async fn recover(client: &Client, claims: &[u8], backup: Vec<u8>) {
         client.post::<Value>("/v1/recovery/words", &claim(words)).await.unwrap();
     }
     client.visit().upload::<Value>("/v1/recovery/finish", backup).await.unwrap();
+    let deadline = Deadline::start();
     while client.status().await.is_err() {
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        deadline.pause().await;
     }
 }
 

@@ -1,13 +1,13 @@
 //! What a relay makes of a database that is new, or another relay's.
 
 use std::net::UdpSocket;
-use std::time::Duration;
 use std::{fs, thread};
 
 use harrow_base::disk::{Table, Writes};
 use harrow_charter::{RelayId, WardId};
 use harrow_daemon::{Client, Folder, Snapshot, Store, run_relay};
 
+use crate::deadline::Deadline;
 use crate::support::{LOG_TABLE, folder, rows_of, start, unpack};
 
 /// After a second founding the old database is refused, and is moved away. A power cut in the first start leaves an empty one.
@@ -42,16 +42,18 @@ async fn another_relays_database_counts_only_in_the_ward_that_it_was_copied_for(
 
     let own = folder.clone();
     thread::spawn(move || run_relay(&own));
+    let deadline = Deadline::start();
     loop {
         match client.status().await {
             Ok(_) => panic!("it has started on another relay's database"),
             Err(error) if error.to_string().contains("copied-for") => break,
-            Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+            Err(_) => deadline.pause().await,
         }
     }
     fs::write(folder.path().join("copied-for"), "Ada\n").unwrap();
+    let deadline = Deadline::start();
     while client.status().await.is_err() {
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        deadline.pause().await;
     }
     let rows = rows_of(&folder);
     assert_eq!([0, 1].map(|ward| harrow_node::remembers(&rows, WardId(ward), false)), [true, false]);
@@ -107,6 +109,7 @@ async fn a_relay_whose_forwarder_turns_down_every_frame_says_that_it_is_mute() {
             }
         }
     });
+    let deadline = Deadline::start();
     let health = loop {
         let health = client.relay_health().await.unwrap();
         if health
@@ -117,7 +120,7 @@ async fn a_relay_whose_forwarder_turns_down_every_frame_says_that_it_is_mute() {
             break health;
         }
         assert!(health.frames_refused < 100, "{health:?}");
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        deadline.pause().await;
     };
     assert!(health.sick && health.frames_sent == 0 && health.frames_refused >= 3, "{health:?}");
     assert!(!health.troubles.concat().contains("no longer heard"));

@@ -1,7 +1,6 @@
 //! A handset starts on a damaged database.
 
 use std::sync::Arc;
-use std::time::Duration;
 use std::{fs, thread};
 
 use harrow_base::disk::{Disk, Table, Writes};
@@ -14,6 +13,7 @@ use harrow_node::pairing::{SALES, Sale};
 use harrow_node::{Atlas, Boot, Handset, Owner};
 use tempfile::TempDir;
 
+use crate::deadline::Deadline;
 use crate::support::{
     assert_the_payees_feed_is_kept, claim, folder, get, join, rows_of, start, steward, unpack, with_steward,
 };
@@ -29,9 +29,10 @@ async fn start_damaged(folder: Folder) -> Client {
 async fn start_mending(folder: Folder) -> Client {
     let client = Client(folder.clone());
     thread::spawn(move || run_handset(&folder));
+    let deadline = Deadline::start();
     while let Err(error) = client.status().await {
         assert!(matches!(error, ClientError::Unreachable(_)), "{error}");
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        deadline.pause().await;
     }
     client
 }
@@ -71,8 +72,9 @@ async fn a_second_repair_keeps_the_rows_that_still_wait_for_that_amendment() {
     fs::write(folder.database(), file).unwrap();
     let (client, own) = (Client(folder.clone()), folder.clone());
     thread::spawn(move || run_handset(&own));
+    let deadline = Deadline::start();
     while let Err(ClientError::Unreachable(_)) = client.status().await {
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        deadline.pause().await;
     }
     let rows = rows_of(&folder);
     assert!(acked.0.keys().all(|key| rows.contains_key(key)), "sound rows were dropped");
@@ -235,9 +237,10 @@ async fn a_handset_starts_though_its_small_files_are_empty_and_then_only_words_o
     }
     let client = Client(folder.clone());
     let node = thread::spawn(move || run_handset(&folder));
+    let deadline = Deadline::start();
     while client.get::<serde_json::Value>("/v1/household").await.is_err() {
         assert!(!node.is_finished(), "{:?}", node.join());
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        deadline.pause().await;
     }
     let unlocked = client.get::<serde_json::Value>("/v1/account?member=Ada").await;
     assert!(matches!(unlocked, Err(ClientError::Refused { .. })), "{unlocked:?}");

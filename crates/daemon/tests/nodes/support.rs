@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::process::Command;
-use std::time::Duration;
 use std::{fs, thread};
 
 use harrow_base::disk::{Disk, Table, Writes};
@@ -16,6 +15,8 @@ use harrow_daemon::{
 };
 use serde_json::{Value, json};
 use tempfile::TempDir;
+
+use crate::deadline::Deadline;
 
 const LAST_RELEASED: u32 = 16;
 pub const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
@@ -65,11 +66,10 @@ pub fn hurried(folder: Folder) -> Folder {
 }
 
 pub async fn proceed(desk: &Visit) -> Result<Value, ClientError> {
+    let deadline = Deadline::start();
     loop {
         match desk.post("/v1/steward/proceed", &json!({ "force": true })).await {
-            Err(ClientError::Refused { status: 409, .. }) => {
-                tokio::time::sleep(Duration::from_millis(10)).await
-            }
+            Err(ClientError::Refused { status: 409, .. }) => deadline.pause().await,
             answer => return answer,
         }
     }
@@ -78,9 +78,10 @@ pub async fn proceed(desk: &Visit) -> Result<Value, ClientError> {
 pub async fn start(folder: Folder, run: fn(&Folder) -> anyhow::Result<()>) -> Client {
     let client = Client(folder.clone());
     let node = thread::spawn(move || run(&folder));
+    let deadline = Deadline::start();
     while client.status().await.is_err() {
         assert!(!node.is_finished(), "the node did not start: {:?}", node.join());
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        deadline.pause().await;
     }
     let mut names = fs::read_dir(client.0.path()).unwrap().map(|entry| entry.unwrap().file_name());
     let is_set_aside = names.any(|name| name.to_string_lossy().contains("damaged"));
@@ -140,9 +141,10 @@ pub async fn blank_payee(valley: &TempDir, charter: &Charter) -> Client {
         let folder = client.0.clone();
         move || run_handset(&folder)
     });
+    let deadline = Deadline::start();
     while let Err(error) = client.visit().upload::<Value>("/v1/recovery/charter", charter.to_file()).await {
         assert!(matches!(error, ClientError::Unreachable(_)), "{error}");
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        deadline.pause().await;
     }
     client
 }

@@ -11,6 +11,7 @@ use tokio_rustls::rustls::crypto;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
 use crate::browser::{Answer, Browser, give_wifi};
+use crate::deadline::Deadline;
 use crate::support::{claim, folder, shared_with_ann, start, unpack};
 
 /// It reaches this machine, and is no loopback address.
@@ -124,8 +125,10 @@ async fn the_certificate_outlasts_a_restart_and_a_damaged_one_is_replaced() {
         give_wifi(&folder, ADDRESS);
         let handset = Client(folder.clone());
         let node = std::thread::spawn(move || run_handset(&folder));
+        let deadline = Deadline::start();
         while handset.status().await.is_err() {
             assert!(!node.is_finished(), "{:?}", node.join());
+            deadline.pause().await;
         }
         assert_eq!(Air::of(&handset).open_page("").status, 401);
         (fs::read(path).unwrap(), valley)

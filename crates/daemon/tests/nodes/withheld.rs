@@ -9,7 +9,7 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Move, Slip, Successor};
 use harrow_charter::{Amount, Charter, HandsetId, MemberId};
 use harrow_daemon::format::{STEPS, upgrade};
-use harrow_daemon::{Client, Store, backup, run_handset, run_relay, words, write_charter};
+use harrow_daemon::{Client, ClientError, Store, backup, run_handset, run_relay, words, write_charter};
 use harrow_steward::desk::QUEUE;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -85,6 +85,11 @@ async fn nor_does_one_that_a_repair_has_left_beyond_a_gap() {
     assert!(!rows.keys().any(|key| [AMENDMENTS.prefix, QUEUE.prefix].contains(&key[0])));
 }
 
+/// An answer that never came proves nothing.
+fn unless_refused<T>(answer: Result<T, ClientError>) -> Option<T> {
+    answer.inspect_err(|it| assert!(matches!(it, ClientError::Refused { .. }), "{it}")).ok()
+}
+
 /// Ann's admission is dropped, and her number goes to Joe. A request that is later than this is turned away too.
 async fn displace(client: &Client, charter: &Charter) {
     tokio::time::sleep(Duration::from_millis(550)).await;
@@ -104,8 +109,9 @@ async fn no_file_or_lodger_that_waits_for_an_amendment_carries_it_off_once_it_is
         displace(&client, &charter)
     );
     let has_ann = |charter: Charter| charter.named("Ann").is_some();
-    assert!(!file.is_ok_and(|file| has_ann(Charter::from_file(&file).unwrap())));
-    assert!(lodged.is_err() && !has_ann(client.0.charter().unwrap()), "{lodged:?}");
+    assert!(!unless_refused(file).is_some_and(|file| has_ann(Charter::from_file(&file).unwrap())));
+    assert_eq!(unless_refused(lodged), None);
+    assert!(!has_ann(client.0.charter().unwrap()));
 }
 
 /// Only a newcomer with a handset of their own is shown a code. One that is asked for too late finds nobody admitted.
@@ -121,7 +127,7 @@ async fn nor_does_a_welcome_code() {
     let shown = json!({ "application": Words([7; 32]).apply().to_slip(), "edition": 0 });
     let welcome = || client.post::<Value>("/v1/steward/welcome", &shown);
     let (waited, ()) = tokio::join!(welcome(), displace(&client, &charter));
-    assert!(!waited.is_ok_and(|it| !it.is_null()), "a code carries the admission off");
+    assert!(unless_refused(waited).is_none_or(|it| it.is_null()), "a code carries the admission off");
     assert_eq!(welcome().await.unwrap(), Value::Null);
 }
 

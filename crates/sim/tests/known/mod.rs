@@ -1,0 +1,28 @@
+//! For tests that are expected to fail, so that no other failure passes for the known one.
+
+use std::fmt::Display;
+
+/// The promises that something ends. To break one loses nothing, and gives no wrong answer.
+pub const PROGRESS: &[&str] = &[
+    "nothing stays pending",
+    "an affordable payment is paid",
+    "every balance is checked in the end",
+    "every node settles",
+    "every account can pay again",
+];
+
+/// Only the tests of a growing exchange meet it.
+#[allow(dead_code)]
+pub const LEAVING: &str = "a member who is leaving has left if, and only if, they stand at zero";
+
+/// Whether any of the `known` promises is broken. Any other failure panics, in words that no test expects.
+#[track_caller]
+pub fn breaks_only(failures: &[impl Display], known: &[&str]) -> bool {
+    let is_known = |failure: &String| {
+        let breach = failure.strip_prefix("broken: ").unwrap_or_default();
+        known.contains(&breach) || breach.split_once(" (").is_some_and(|(it, _)| known.contains(&it))
+    };
+    let others = Vec::from_iter(failures.iter().map(ToString::to_string).filter(|it| !is_known(it)));
+    assert!(others.is_empty(), "beyond the known bug: {others:?}");
+    !failures.is_empty()
+}
