@@ -139,6 +139,20 @@ test("dues are announced and set up in two taps, and the desk lists who owes", a
   await expect(ada.getByRole("region")).toHaveCount(0);
 });
 
+test("a new sum keeps an order's day and its end, however far off that is", async ({ valley }) => {
+  const set = (...more) => valley.cli("Ada", ["standing-order", "set", "Hugo", ...more]);
+  await expect(() => set("10", "--day", "25", "--first-month", "2090-01", "--last-month", "2090-03")).toPass();
+  await set("11");
+  expect(await orders(valley)).toMatchObject([{ amount: 1100, day: 25, last_month: "2090-03" }]);
+  const ada = await valley.open("Ada", "standing");
+  await follow(ada, "Change");
+  await ada.getByLabel("Amount each month").fill("12");
+  await press(ada, "Save");
+  await expect.poll(() => orders(valley)).toMatchObject([{ amount: 1200, day: 25, last_month: "2090-03" }]);
+  await set("12", "--day", "any", "--last-month", "none");
+  expect(await orders(valley)).toMatchObject([{ day: null, last_month: null }]);
+});
+
 test.describe("in a valley that is founded on the second", () => {
   test.use({ leaps: noonOfSecond(1) });
 

@@ -65,6 +65,8 @@ pub struct Call {
     pub wardens: BTreeMap<MemberId, Progress>,
     /// Its caller has called it off, or a day has passed.
     pub is_stopped: bool,
+    /// `made_s`, or else the nearest to it of the relays' dates that this handset has had. Only the caller's handset keeps it.
+    dated: Option<Time>,
 }
 
 impl Call {
@@ -133,6 +135,8 @@ pub struct Calls {
     repeats: BTreeMap<(MemberId, u64), (Time, Duration)>,
     /// When each warden of this household last replied to each caller.
     replied: BTreeMap<(MemberId, MemberId), (u64, Time)>,
+    /// Since then the clock has only run. Before that it may have been set.
+    started_at: Time,
 }
 
 impl Calls {
@@ -149,7 +153,7 @@ impl Calls {
             call.at = call.at.min(now);
             repeats.insert(key, (now, REPEAT_WAIT.0));
         }
-        Ok(Self { calls, wardens, repeats, replied: BTreeMap::new() })
+        Ok(Self { calls, wardens, repeats, replied: BTreeMap::new(), started_at: now })
     }
 
     /// Those that the member has made or been sent, oldest first.
@@ -215,7 +219,10 @@ impl Calls {
         (!wardens.is_empty()).then_some(()).ok_or(CallError::NoWardens)?;
         (self.left_today(caller, turn.now) > 0).then_some(()).ok_or(CallError::Spent)?;
         let made_s = turn.date.and_then(|it| it.as_secs().try_into().ok());
-        self.keep(turn, Call { caller, id, body, made_s, at: turn.now, wardens, is_stopped: false });
+        self.keep(
+            turn,
+            Call { caller, id, body, made_s, at: turn.now, wardens, is_stopped: false, dated: None },
+        );
         self.repeats.insert((caller, id), (turn.now, REPEAT_WAIT.0));
         self.handle_timeout(turn);
         Ok(())
@@ -252,7 +259,8 @@ impl Calls {
         match word {
             Word::Call { made_s, body } => {
                 let (wardens, at) = (BTreeMap::new(), turn.now);
-                let call = Call { caller: from, id, body, made_s, at, wardens, is_stopped: false };
+                let call =
+                    Call { caller: from, id, body, made_s, at, wardens, is_stopped: false, dated: None };
                 self.receive(turn, to, call);
             }
             Word::Reply(progress) => {
@@ -290,10 +298,12 @@ impl Calls {
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         let due = Vec::from_iter(self.repeats.extract_if(.., |_, (due, _)| *due <= turn.now));
         for (key, (_, wait)) in due {
-            let call @ Call { caller, body, made_s, wardens, .. } = &self.calls[&key];
-            if call.is_open() && !call.is_todays(turn.now) {
-                self.keep(turn, Call { is_stopped: true, ..call.clone() });
-            } else if call.is_open() {
+            // One that is over may have made room for another.
+            let Some(saved) = self.calls.get(&key).filter(|it| it.is_open()) else { continue };
+            let aged = self.aged(saved.clone(), turn);
+            let call @ Call { caller, body, made_s, wardens, .. } = &aged;
+            let has_changed = aged != *saved;
+            if call.is_open() {
                 for (&to, _) in
                     wardens.iter().filter(|(_, it)| **it == Progress::Calling || wait >= ANSWER_WAIT)
                 {
@@ -302,7 +312,28 @@ impl Calls {
                 }
                 self.repeats.insert(key, (turn.now + wait, (2 * wait).min(REPEAT_WAIT.1)));
             }
+            if has_changed {
+                self.keep(turn, aged);
+            }
         }
+    }
+
+    /// A call is stopped after a day of this run, or once the handset's clock and the relays' date both say that it is a day old.
+    fn aged(&self, mut call: Call, turn: &Turn) -> Call {
+        let running = turn.now.since(call.at.max(self.started_at));
+        call.dated = call
+            .dated
+            .or(call.made_s.map(|it| Time::from_secs(it.into())))
+            .or(turn.date.map(|it| it - running));
+        let age_by_relays = turn.date.zip(call.dated).map(|(date, dated)| date.since(dated).max(running));
+        match age_by_relays {
+            _ if running >= DAY => call.is_stopped = true,
+            _ if call.is_todays(turn.now) => {}
+            Some(age) if age < DAY => call.at = turn.now - age,
+            Some(_) => call.is_stopped = true,
+            None => {}
+        }
+        call
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -17,6 +17,8 @@ struct Valley {
     disks: [Disk; 3],
     calls: Vec<Calls>,
     now: Time,
+    /// The relays' date, by a reading of the handsets' clocks.
+    date: fn(Time) -> Option<Time>,
     in_flight: Vec<Parcel>,
 }
 
@@ -25,7 +27,7 @@ impl Valley {
         let scenario =
             Scenario::found(&Recipe { members: 6, handsets: 6, ..Recipe::HAMLET }.draw(1)).unwrap();
         let (disks, calls, in_flight) = Default::default();
-        let mut valley = Self { scenario, disks, calls, now: Time::ZERO + 10 * DAY, in_flight };
+        let mut valley = Self { scenario, disks, calls, now: Time::ZERO + 10 * DAY, date: Some, in_flight };
         valley.restart();
         valley.with(ADA, |it, turn| it.set_wardens(turn, ADA, WARDENS.into())).unwrap();
         valley
@@ -41,7 +43,7 @@ impl Valley {
     fn with<T>(&mut self, own: MemberId, act: impl FnOnce(&mut Calls, &mut Turn) -> T) -> T {
         let (secret, charter) = (Secret::from_seed(&self.scenario.member_seed(own)), &self.scenario.charter);
         let (keys, (writes, parcels)) = (&|it| (it == own).then_some(&secret), Default::default());
-        let mut turn = Turn { now: self.now, date: Some(self.now), charter, keys, writes, parcels };
+        let mut turn = Turn { now: self.now, date: (self.date)(self.now), charter, keys, writes, parcels };
         let result = act(&mut self.calls[own.index()], &mut turn);
         turn.writes.apply_to(&mut self.disks[own.index()]);
         self.in_flight.extend(turn.parcels);
@@ -161,4 +163,38 @@ fn only_its_warden_reads_a_call_and_only_as_it_was_sent() {
             Err(CallError::BadWardens)
         );
     }
+}
+
+#[test]
+fn a_call_outlives_the_setting_of_its_handsets_clock_and_still_ends_a_day_after_it_was_made() {
+    let slow: fn(Time) -> Option<Time> = |now| Some(now + 2 * DAY);
+    for date_as_made in [slow, |_| None] {
+        let mut valley = Valley::new();
+        valley.date = date_as_made;
+        valley.call(1).unwrap();
+        valley.date = slow;
+        valley.run(DAY / 2, &[]);
+        (valley.now, valley.date) = (valley.now + 2 * DAY, |_| None);
+        valley.restart();
+        valley.run(DAY / 100, &[]);
+        valley.date = Some;
+        valley.run(DAY / 4, &[]);
+        assert!(valley.calls[0].of(ADA)[0].is_open());
+        assert_eq!(valley.calls[0].left_today(ADA, valley.now), 2);
+        valley.run(DAY / 3, &[]);
+        assert!(!valley.calls[0].of(ADA)[0].is_open());
+    }
+}
+
+#[test]
+fn a_call_outlives_a_false_date_and_ends_if_its_handset_was_truly_off_for_days() {
+    let mut valley = Valley::new();
+    valley.call(1).unwrap();
+    valley.date = |now| Some(now + 75 * DAY);
+    valley.restart();
+    valley.run(DAY / 4, &[]);
+    assert!(valley.calls[0].of(ADA)[0].is_open());
+    (valley.now, valley.date) = (valley.now + 3 * DAY, Some);
+    valley.restart();
+    assert_eq!((valley.run(DAY, &[]), valley.calls[0].of(ADA)[0].is_open()), (0, false));
 }

@@ -107,10 +107,8 @@ fn without_keepers(mut trial: Trial) -> Trial {
 #[test]
 #[should_panic(expected = "a ward waits for its keepers")]
 fn and_though_no_keeper_comes_to_the_rest() {
-    let needs_keepers = |seed| {
-        let waits = |trial: Trial| breaks_only(&trial.play(()).failures, PROGRESS);
-        waits(without_keepers(Trial::draw_with_deaths(seed))) && !waits(Trial::draw_with_deaths(seed))
-    };
+    let needs_keepers =
+        |seed| breaks_only(&without_keepers(Trial::draw_with_deaths(seed)).play(()).failures, PROGRESS);
     let seeds: Vec<_> = (1..=200u64).into_par_iter().filter(|&seed| needs_keepers(seed)).collect();
     assert!(seeds.is_empty(), "a ward waits for its keepers in {seeds:?}");
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use harrow_daemon::api::bills::{Bill, Bills};
 use harrow_daemon::api::forms::NewSale;
 use harrow_daemon::api::pay_sheet::{Line, PaySheet};
@@ -60,13 +60,13 @@ pub enum Standing {
         /// What it is for. The payee sees it
         #[arg(long, default_value = "")]
         note: String,
-        /// Of the month. Leave it out for dues, and the handset picks a quiet night
+        /// Of the month, or `any` for a quiet night that the handset picks, as suits dues [default: as it was, or any]
         #[arg(long)]
-        day: Option<u8>,
+        day: Option<String>,
         /// Like 2027-03 [default: this month, or the next if the day has passed]
         #[arg(long, value_name = "MONTH")]
         first_month: Option<String>,
-        /// Like 2027-12 [default: it goes on until it is stopped]
+        /// Like 2027-12, or `none` to go on until it is stopped [default: as it was, or none]
         #[arg(long, value_name = "MONTH")]
         last_month: Option<String>,
         #[command(flatten)]
@@ -78,6 +78,9 @@ pub enum Standing {
     Keep {
         /// As `harrow standing-order list` shows it
         id: u64,
+        /// Today's, like 2027-03-01, if the order waits because the handset's clock and the relays disagree
+        #[arg(long)]
+        date: Option<String>,
         #[command(flatten)]
         handset: Handset,
     },
@@ -110,6 +113,9 @@ pub async fn run(command: Command) -> Result<()> {
             last_month,
             handset,
         }) => {
+            let day = day.map(|it| (it != "any").then(|| it.parse()).transpose()).transpose();
+            let day = day.ok().context("--day: give a day of the month, from 1 to 31, or `any`")?;
+            let last_month = last_month.map(|it| (it != "none").then_some(it));
             let form = NewOrder { payer: None, payee, amount, note, day, first_month, last_month };
             handset.post("/v1/standing-orders", &form, order).await
         }
@@ -123,8 +129,10 @@ pub async fn run(command: Command) -> Result<()> {
                 |all: &Vec<Order>| lines(&Vec::from_iter(all.iter().flat_map(with_months)), String::clone);
             handset.get("/v1/standing-orders", words).await
         }
-        Command::StandingOrder(Standing::Keep { id, handset }) => {
-            handset.post(&format!("/v1/standing-orders/{id}/keep"), &(), order).await
+        Command::StandingOrder(Standing::Keep { id, date, handset }) => {
+            handset
+                .post(&with_query(&format!("/v1/standing-orders/{id}/keep"), [("date", date)]), &(), order)
+                .await
         }
         Command::StandingOrder(Standing::Stop { id, handset }) => {
             handset.post(&format!("/v1/standing-orders/{id}/stop"), &(), order).await
@@ -159,13 +167,17 @@ fn pay_sheet(sheet @ PaySheet { count, unused, notes, faults, .. }: &PaySheet, i
     lines(&Vec::from_iter(all), String::clone)
 }
 
-fn order(Order { id, payee, amount, note, next, paused, last_month, .. }: &Order) -> String {
-    let outlook = match next {
-        None => "it pays no more".into(),
-        Some(_) if *paused => format!(
+fn order(Order { id, payee, amount, note, next, paused, last_month, relays_date, .. }: &Order) -> String {
+    let outlook = match (next, relays_date) {
+        (None, _) => "it pays no more".into(),
+        (Some(_), Some(date)) if !paused => format!(
+            "it waits, since the relays say that it is {date} and this handset's clock does not: \
+             if they are right, run `harrow standing-order keep {id} --date {date}`"
+        ),
+        (Some(_), _) if *paused => format!(
             "paused, since it may have been stopped on another disk: run `harrow standing-order keep {id}` if it is still wanted"
         ),
-        Some(date) => format!(
+        (Some(date), _) => format!(
             "next on {date}{}",
             last_month.as_ref().map(|it| format!(", until {it}")).unwrap_or_default()
         ),

@@ -10,13 +10,16 @@ use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
+use harrow_base::Time;
 use harrow_base::disk::Writes;
-use harrow_charter::{Amount, MemberId, Tenancy, Tenure};
-use harrow_ledger::wallet::standing::{STANDING_ORDERS, StandingOrder, StandingTerms, Today};
-use harrow_node::{Handset, NOTE_BYTES_MAX};
+use harrow_charter::{Amount, MemberId};
+use harrow_ledger::wallet::standing::{
+    Consent, Reading, STANDING_ORDERS, StandingOrder, StandingTerms, Today,
+};
+use harrow_node::{Handset, NOTE_BYTES_MAX, Occasion};
 use jiff::civil::{Date, DateTime};
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::account::payments_of;
 use super::handset::amount;
@@ -45,9 +48,24 @@ pub struct NewOrder {
     pub amount: u64,
     #[serde(default)]
     pub note: String,
-    pub day: Option<u8>,
+    /// `null` lets the handset pick one. Left out, an order that is changed keeps its own.
+    #[serde(default, deserialize_with = "given", skip_serializing_if = "Option::is_none")]
+    pub day: Option<Option<u8>>,
     pub first_month: Option<String>,
-    pub last_month: Option<String>,
+    /// `null` for no end. Left out, an order that is changed keeps its own.
+    #[serde(default, deserialize_with = "given", skip_serializing_if = "Option::is_none")]
+    pub last_month: Option<Option<String>>,
+}
+
+/// Tells `null` from a field that is left out.
+fn given<'de, T: Deserialize<'de>, D: Deserializer<'de>>(field: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(field).map(Some)
+}
+
+#[derive(Deserialize, JsonSchema)]
+struct Keeping {
+    /// The order's `relays_date`, if the member says that it is today's.
+    date: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -62,6 +80,9 @@ pub struct Order {
     pub next: Option<String>,
     /// The account has been restored or used elsewhere, so it pays nothing until the member keeps it.
     pub paused: bool,
+    /// It is due by this date of the relays', which the handset's clock does not bear out. It waits until the two agree, or
+    /// the member keeps it with that `date`.
+    pub relays_date: Option<String>,
     /// Those of the last twelve months that this handset has, newest first.
     pub instalments: Vec<Instalment>,
 }
@@ -75,20 +96,28 @@ pub struct Instalment {
 pub fn routes() -> ApiRouter<Arc<Household>> {
     ApiRouter::new()
         .api_route("/v1/standing-orders", get(list).post(set))
-        .api_route("/v1/standing-orders/{id}/keep", post(async |caller, id| decide(caller, id, true).await))
-        .api_route("/v1/standing-orders/{id}/stop", post(async |caller, id| decide(caller, id, false).await))
+        .api_route("/v1/standing-orders/{id}/keep", post(keep))
+        .api_route("/v1/standing-orders/{id}/stop", post(stop))
 }
 
 pub(crate) fn watch(handset: Handle<Handset>, clock: Clock) -> std::io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().build()?;
     std::thread::spawn(move || {
         loop {
-            let look = move |mut turn: Turn<Handset>| {
-                // If the disk has failed, it is done next time.
-                let orders = load(&turn).unwrap_or_default();
+            let look = move |turn: Turn<Handset>| {
+                let orders = load(&turn).unwrap_or_else(|Problem(_, why)| {
+                    tracing::warn!(why, "the standing orders wait, since they cannot be read");
+                    Vec::new()
+                });
                 // No instalment gets in a shopper's way, unless its member is there and has just asked for it.
-                if !turn.node.is_air_busy(turn.now) {
-                    orders.iter().for_each(|it| run(&mut turn, it, clock));
+                let is_quiet = !turn.node.is_air_busy(turn.now);
+                for order in &orders {
+                    let today = today(&turn, &order.terms, clock).filter(|_| is_quiet);
+                    turn.node.run_standing_order(
+                        turn.now,
+                        order,
+                        today.map_or(Occasion::Review, Occasion::Routine),
+                    );
                 }
                 orders.len()
             };
@@ -104,15 +133,23 @@ fn almanac(turn: &Turn<Handset>, clock: Clock) -> Almanac {
     Almanac { clock, zone: zone::of(turn.folder) }
 }
 
-/// Only a date that a relay has given makes anything due.
-fn run(turn: &mut Turn<Handset>, order: &StandingOrder, clock: Clock) {
-    let Some(date_s) = turn.node.known_date(turn.now).map(|it| it.as_secs_f64()) else { return };
-    let almanac = almanac(turn, clock);
-    let now = almanac.moment(date_s);
-    let (month, hour_s) = (Month::of(now.date()), QUIET_FROM_S + order.terms.id() % QUIET_LENGTH_S);
-    let due =
-        DateTime::from(due_day(&order.terms, month, &almanac)).saturating_add(Duration::from_secs(hour_s));
-    turn.node.run_standing_order(turn.now, order, Today { month: month.0, is_due: due <= now });
+fn reading(terms: &StandingTerms, time: Time, almanac: &Almanac) -> Reading {
+    let now = almanac.moment(time.as_secs_f64());
+    let (month, hour_s) = (Month::of(now.date()), QUIET_FROM_S + terms.id() % QUIET_LENGTH_S);
+    let due = DateTime::from(due_day(terms, month, almanac)).saturating_add(Duration::from_secs(hour_s));
+    Reading { month: month.0, is_due: due <= now }
+}
+
+fn by_relays(turn: &Turn<Handset>, terms: &StandingTerms, clock: Clock) -> Option<Reading> {
+    Some(reading(terms, turn.node.known_date(turn.now)?, &almanac(turn, clock)))
+}
+
+fn today(turn: &Turn<Handset>, terms: &StandingTerms, clock: Clock) -> Option<Today> {
+    Today::agreed(by_relays(turn, terms, clock)?, reading(terms, turn.now, &almanac(turn, clock)))
+}
+
+fn relays_date(turn: &Turn<Handset>, clock: Clock) -> Option<String> {
+    Some(almanac(turn, clock).day(turn.node.known_date(turn.now)?.as_secs_f64()).to_string())
 }
 
 fn due_day(terms: &StandingTerms, month: Month, almanac: &Almanac) -> Date {
@@ -126,9 +163,12 @@ fn due_day(terms: &StandingTerms, month: Month, almanac: &Almanac) -> Date {
 
 fn load(turn: &Turn<Handset>) -> Result<Vec<StandingOrder>, Problem> {
     let rows = turn.store.table(STANDING_ORDERS.prefix)?;
-    let orders: Vec<_> = STANDING_ORDERS.load(&rows).map_err(anyhow::Error::from)?;
+    let orders = STANDING_ORDERS.rows(&rows).filter_map(|row| {
+        row.inspect_err(|error| tracing::warn!(%error, "a standing order cannot be read, and pays nothing"))
+            .ok()
+    });
     let is_known = |it: &StandingOrder| turn.node.charter().is_member(it.terms.payee);
-    Ok(orders.into_iter().map(|(_, order)| order).filter(is_known).collect())
+    Ok(orders.map(|(_, order)| order).filter(is_known).collect())
 }
 
 fn save(turn: &Turn<Handset>, order: &StandingOrder, is_kept: bool) -> Result<(), Problem> {
@@ -142,11 +182,12 @@ fn save(turn: &Turn<Handset>, order: &StandingOrder, is_kept: bool) -> Result<()
     Ok(turn.store.keep(&writes)?)
 }
 
-fn tenure(turn: &Turn<Handset>, member: MemberId) -> Option<Tenure> {
-    match turn.node.tenancy(member) {
-        Tenancy::Holds(tenure) => Some(tenure),
-        Tenancy::TakingOver | Tenancy::StoodDown => None,
-    }
+fn started_at(turn: &Turn<Handset>, member: MemberId) -> Time {
+    turn.node.run(member).map_or(turn.now, |it| it.started_at)
+}
+
+fn consent(turn: &Turn<Handset>, member: MemberId) -> Consent {
+    Consent::now(turn.node.tenancy(member), started_at(turn, member))
 }
 
 fn describe(turn: &Turn<Handset>, own: MemberId, orders: &[StandingOrder], clock: Clock) -> Vec<Order> {
@@ -169,9 +210,11 @@ fn describe(turn: &Turn<Handset>, own: MemberId, orders: &[StandingOrder], clock
             day: terms.day,
             last_month: terms.last_month.map(|it| Month(it).to_string()),
             next: order.next_month().map(|it| due_day(terms, Month(it), &almanac).to_string()),
-            // A handset that is taking the account over is about to have a new tenure.
-            paused: order
-                .is_paused(tenure(turn, own).unwrap_or(Tenure { generation: u32::MAX, takeover: 0 })),
+            paused: order.is_paused(turn.node.tenancy(own), started_at(turn, own)),
+            relays_date: relays_date(turn, clock).filter(|_| {
+                let is_due = by_relays(turn, terms, clock).is_some_and(|it| !order.months_due(it).is_empty());
+                is_due && today(turn, terms, clock).is_none()
+            }),
             instalments: (0..MONTHS_LISTED).filter_map(|back| instalment(this_month - back)).collect(),
         }
     };
@@ -194,14 +237,18 @@ async fn set(caller: Caller, form: Result<Json<NewOrder>, JsonRejection>) -> Rep
     let (amount, note, clock) = (amount(sum)?, note.trim().to_owned(), caller.clock);
     let read =
         |field, typed: Option<String>| typed.map(|it| Month::read(field, &it).map(|it| it.0)).transpose();
-    let (first_month, last_month) = (read("first_month", first_month)?, read("last_month", last_month)?);
+    let first_month = read("first_month", first_month)?;
+    let last_month = last_month.map(|it| read("last_month", it)).transpose()?;
     let faults = [
         (caller.is_guest, "a guest can only pay: set it up on the member's own handset"),
         (payer == payee, "payee: members cannot pay themselves: pick another"),
         (caller.charter().has_left(payee), "payee: they have left the exchange: pick another"),
         (amount == Amount::ZERO, "amount: enter what is to be paid each month"),
         (note.len() > NOTE_BYTES_MAX, "note: that is too long: shorten it"),
-        (day.is_some_and(|it| !(1..=31).contains(&it)), "day: give a day of the month, from 1 to 31"),
+        (
+            day.flatten().is_some_and(|it| !(1..=31).contains(&it)),
+            "day: give a day of the month, from 1 to 31",
+        ),
     ];
     faults
         .iter()
@@ -213,20 +260,22 @@ async fn set(caller: Caller, form: Result<Json<NewOrder>, JsonRejection>) -> Rep
             "no relay has given this handset the date yet: try again in a few minutes, in reach of one"
                 .into(),
         ))?;
-        let today = almanac(&turn, clock).day(set_on.as_secs_f64());
-        let (this_month, tenure) = (Month::of(today).0, tenure(&turn, payer));
-        let terms = StandingTerms { payer, payee, note, amount, day, last_month, set_on };
+        let dates = [set_on, turn.now].map(|it| almanac(&turn, clock).day(it.as_secs_f64()));
+        let mut terms = StandingTerms { payer, payee, note, amount, day: None, last_month: None, set_on };
         let mut others = load(&turn)?;
         others.retain(|it| it.terms.payer == payer);
-        let old = others.extract_if(.., |it| it.terms.id() == terms.id()).next();
-        let order = match old.filter(|it| it.next_month().is_some()) {
-            Some(old) => old.renewed(terms, first_month, tenure),
+        let old =
+            others.extract_if(.., |it| it.terms.id() == terms.id()).find(|it| it.next_month().is_some());
+        terms.day = day.unwrap_or(old.as_ref().and_then(|it| it.terms.day));
+        terms.last_month = last_month.unwrap_or(old.as_ref().and_then(|it| it.terms.last_month));
+        let order = match old.clone() {
+            Some(old) => old.renewed(terms, first_month, consent(&turn, payer)),
             None => {
-                let has_passed = day.is_some_and(|day| (day as i8) < today.day());
-                StandingOrder::new(terms, first_month.unwrap_or(this_month + u32::from(has_passed)), tenure)
+                let first_month = first_month.map_or_else(|| next_to_come(terms.day, dates), Ok)?;
+                StandingOrder::new(terms, first_month, consent(&turn, payer))
             }
         };
-        if first_month.is_some_and(|it| it < this_month) {
+        if first_month.is_some_and(|first| dates.iter().all(|&it| first < Month::of(it).0)) {
             return Err(Problem::invalid(
                 "first_month: that month is over: pay it by hand, and begin with this one",
             ));
@@ -240,33 +289,85 @@ async fn set(caller: Caller, form: Result<Json<NewOrder>, JsonRejection>) -> Rep
             )));
         }
         save(&turn, &order, true)?;
-        let described = describe(&turn, payer, std::slice::from_ref(&order), clock).remove(0);
-        run(&mut turn, &order, clock);
-        Ok(Json(described))
+        let essence =
+            |it: &StandingOrder| (it.terms.amount, it.terms.day, it.terms.last_month, it.next_month());
+        if old.is_some_and(|old| essence(&old) != essence(&order)) {
+            turn.node.outdate_images(turn.now, payer);
+        }
+        let today = today(&turn, &order.terms, clock);
+        Ok(Json(describe_and_run(&mut turn, &order, today, clock)))
     };
     caller.handle.ask(ask).await?
 }
 
-/// The member's word on whether an order is still wanted. Stopping it leaves any instalment that is keyed in.
-async fn decide(caller: Caller, id: Result<Path<u64>, PathRejection>, is_kept: bool) -> Reply<Order> {
-    let (id, sees, clock) = (id?.0, caller.sees(), caller.clock);
+/// The first month in which this day is still to come, by the relays' date and by the handset's alike.
+fn next_to_come(day: Option<u8>, dates @ [by_relays, by_clock]: [Date; 2]) -> Result<u32, Problem> {
+    let [one, other] =
+        dates.map(|it| Month::of(it).0 + u32::from(day.is_some_and(|day| (day as i8) < it.day())));
+    (one == other).then_some(one).ok_or(Problem(
+        StatusCode::CONFLICT,
+        format!("the relays say that it is {by_relays}, and this handset's clock says {by_clock}: give the first month"),
+    ))
+}
+
+/// For a member who has just said that they want it.
+fn describe_and_run(
+    turn: &mut Turn<Handset>,
+    order: &StandingOrder,
+    today: Option<Today>,
+    clock: Clock,
+) -> Order {
+    let described = describe(turn, order.terms.payer, std::slice::from_ref(order), clock).remove(0);
+    turn.node.run_standing_order(turn.now, order, today.map_or(Occasion::Review, Occasion::Asked));
+    Order { relays_date: described.relays_date.filter(|_| today.is_none()), ..described }
+}
+
+/// With the member's consent as of now.
+fn find(turn: &Turn<Handset>, id: u64, sees: impl Fn(MemberId) -> bool) -> Result<StandingOrder, Problem> {
+    let found = load(turn)?.into_iter().find(|it| it.terms.id() == id && sees(it.terms.payer));
+    let order = found.ok_or(Problem(
+        StatusCode::NOT_FOUND,
+        format!("there is no standing order {id}: look under Pay, or run `harrow standing-order list`"),
+    ))?;
+    let (terms, consent) = (order.terms.clone(), consent(turn, order.terms.payer));
+    Ok(order.renewed(terms, None, consent))
+}
+
+/// The member's word that an order is still wanted, and maybe on the date.
+async fn keep(
+    caller: Caller,
+    id: Result<Path<u64>, PathRejection>,
+    keeping: Result<Query<Keeping>, QueryRejection>,
+) -> Reply<Order> {
+    let (id, date, sees, clock) = (id?.0, keeping?.0.date, caller.sees(), caller.clock);
     let ask = move |mut turn: Turn<Handset>| {
-        let found = load(&turn)?.into_iter().find(|it| it.terms.id() == id && sees(it.terms.payer));
-        let order = found.ok_or(Problem(
-            StatusCode::NOT_FOUND,
-            format!("there is no standing order {id}: look under Pay, or run `harrow standing-order list`"),
-        ))?;
-        let (terms, payer) = (order.terms.clone(), order.terms.payer);
-        let order = order.renewed(terms, None, tenure(&turn, payer));
-        if is_kept {
-            super::tenure::check_holds(turn.node, payer)?;
-        }
-        save(&turn, &order, is_kept)?;
-        let described = describe(&turn, payer, std::slice::from_ref(&order), clock).remove(0);
-        if is_kept {
-            run(&mut turn, &order, clock);
-        }
-        Ok(Json(Order { next: described.next.filter(|_| is_kept), ..described }))
+        let order = find(&turn, id, sees)?;
+        super::tenure::check_holds(turn.node, order.terms.payer)?;
+        let today = match date {
+            None => today(&turn, &order.terms, clock),
+            Some(_) if date == relays_date(&turn, clock) => {
+                by_relays(&turn, &order.terms, clock).and_then(|it| Today::agreed(it, it))
+            }
+            Some(_) => {
+                let words = "date: that is not the relays' date: look at the standing order again";
+                return Err(Problem(StatusCode::CONFLICT, words.into()));
+            }
+        };
+        save(&turn, &order, true)?;
+        Ok(Json(describe_and_run(&mut turn, &order, today, clock)))
+    };
+    caller.handle.ask(ask).await?
+}
+
+/// It leaves any instalment that is keyed in.
+async fn stop(caller: Caller, id: Result<Path<u64>, PathRejection>) -> Reply<Order> {
+    let (id, sees, clock) = (id?.0, caller.sees(), caller.clock);
+    let ask = move |turn: Turn<Handset>| {
+        let order = find(&turn, id, sees)?;
+        save(&turn, &order, false)?;
+        turn.node.outdate_images(turn.now, order.terms.payer);
+        let described = describe(&turn, order.terms.payer, std::slice::from_ref(&order), clock).remove(0);
+        Ok(Json(Order { next: None, relays_date: None, ..described }))
     };
     caller.handle.ask(ask).await?
 }

@@ -9,13 +9,17 @@
 //! An instalment goes unasked only if all that was spent since is accounted for, either as this disk's own payments or
 //! as payments to someone else. Otherwise it is [held](super::Payer::hold). So is any request for which the device meets such
 //! a payment later, which covers the numbers that it has yet to pass. `tests/model/standing.rs` checks both.
+//!
+//! An instalment also needs the member's [`Consent`], which no copy of the row inherits, and a date that two have given
+//! ([`Today`]).
 
 use alloc::string::String;
 use alloc::vec::Vec;
+use core::ops::Range;
 
-use harrow_base::disk::Table;
+use harrow_base::disk::{Disk, Table};
 use harrow_base::{RequestId, Time};
-use harrow_charter::{Amount, MemberId, Tenure};
+use harrow_charter::{Amount, MemberId, Tenancy, Tenure};
 use serde::{Deserialize, Serialize};
 
 use super::Purchase;
@@ -48,8 +52,34 @@ pub struct StandingOrder {
     /// The first that this disk has not keyed in.
     next_month: Month,
     watermark: Watermark,
-    /// That in which the member last said that they want it. `None` stands for the next that the handset holds.
-    tenure: Option<Tenure>,
+    consent: Consent,
+}
+
+/// When the member last said that they want an order. It holds only until the account is next taken over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Consent {
+    Lacking,
+    In(Tenure),
+    /// In the tenure for which the run that began at this reading was taking over. No other run can tell which that was.
+    InTakeoverOf(Time),
+}
+
+impl Consent {
+    /// That of a member who speaks now, in a run that began at `started_at`.
+    pub fn now(tenancy: Tenancy, started_at: Time) -> Self {
+        match tenancy {
+            Tenancy::Holds(tenure) => Self::In(tenure),
+            Tenancy::TakingOver => Self::InTakeoverOf(started_at),
+            Tenancy::StoodDown => Self::Lacking,
+        }
+    }
+}
+
+/// For rows that come from a backup, a repair or a copy. The member may have stopped any of them since.
+pub fn pause_all(disk: &mut Disk) {
+    for (key, order) in Vec::from_iter(STANDING_ORDERS.rows(disk).flatten()) {
+        STANDING_ORDERS.insert(disk, &key, &StandingOrder { consent: Consent::Lacking, ..order });
+    }
 }
 
 /// A number of the account, and all that was paid at those before it.
@@ -75,12 +105,27 @@ pub struct Spending {
     pub listed: Vec<Spent>,
 }
 
-/// By the radio's date.
-#[derive(Clone, Copy, Debug)]
-pub struct Today {
+/// What one clock says of an order. Alone it makes nothing due.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reading {
     pub month: Month,
     /// Whether the order's hour in this month has come.
     pub is_due: bool,
+}
+
+/// A reading that something else bears out. Relays take their date from each other, so all of them are one word.
+#[derive(Clone, Copy, Debug)]
+pub struct Today(Reading);
+
+impl Today {
+    pub fn reading(self) -> Reading {
+        self.0
+    }
+
+    /// The second reading is that of the handset's own clock, or of a date that the member has given.
+    pub fn agreed(by_relays: Reading, second: Reading) -> Option<Self> {
+        (by_relays == second).then_some(Self(by_relays))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -113,17 +158,17 @@ impl StandingTerms {
 
 impl StandingOrder {
     /// Any earlier disk may have had an order like it, so its watermark is the account's first number.
-    pub fn new(terms: StandingTerms, first_month: Month, tenure: Option<Tenure>) -> Self {
-        Self { terms, next_month: first_month, watermark: Watermark::default(), tenure }
+    pub fn new(terms: StandingTerms, first_month: Month, consent: Consent) -> Self {
+        Self { terms, next_month: first_month, watermark: Watermark::default(), consent }
     }
 
     /// The member has given its terms afresh, and so still wants it.
-    pub fn renewed(self, terms: StandingTerms, first_month: Option<Month>, tenure: Option<Tenure>) -> Self {
+    pub fn renewed(self, terms: StandingTerms, first_month: Option<Month>, consent: Consent) -> Self {
         assert_eq!(terms.id(), self.terms.id());
         // The watermark says nothing of the months before `next_month`.
         match first_month.unwrap_or(self.next_month) {
-            next_month if next_month < self.next_month => Self::new(terms, next_month, tenure),
-            next_month => Self { terms, next_month, tenure, ..self },
+            next_month if next_month < self.next_month => Self::new(terms, next_month, consent),
+            next_month => Self { terms, next_month, consent, ..self },
         }
     }
 
@@ -132,22 +177,37 @@ impl StandingOrder {
         Some(self.next_month).filter(|&next| self.terms.last_month.is_none_or(|last| next <= last))
     }
 
+    /// Brings the consent up to date, in a run that began at `started_at`.
+    pub fn review(&mut self, tenancy: Tenancy, started_at: Time) {
+        if let Consent::InTakeoverOf(run) = self.consent {
+            self.consent = if run == started_at { Consent::now(tenancy, run) } else { Consent::Lacking };
+        }
+    }
+
     /// The account has been restored, or used on another handset, and the member may have stopped the order there.
-    pub fn is_paused(&self, tenure: Tenure) -> bool {
-        self.next_month().is_some() && self.tenure.is_some_and(|own| own != tenure)
+    pub fn is_paused(&self, tenancy: Tenancy, started_at: Time) -> bool {
+        let mut order = self.clone();
+        order.review(tenancy, started_at);
+        let is_wanted =
+            order.consent != Consent::Lacking && order.consent == Consent::now(tenancy, started_at);
+        self.next_month().is_some() && !is_wanted
+    }
+
+    /// The months that would be due if this reading were true.
+    pub fn months_due(&self, reading: Reading) -> Range<Month> {
+        let end = reading.month + Month::from(reading.is_due);
+        self.next_month..self.terms.last_month.map_or(end, |last| end.min(last + 1))
     }
 
     /// The instalments that are now due. They must be keyed in, and the order saved, in one transaction.
     pub fn fall_due(
         &mut self,
-        today: Today,
+        Today(today): Today,
         tenure: Tenure,
         spending: impl FnOnce() -> Spending,
     ) -> Vec<Instalment> {
-        self.tenure.get_or_insert(tenure);
-        let end = today.month + Month::from(today.is_due);
-        let months = self.next_month..self.terms.last_month.map_or(end, |last| end.min(last + 1));
-        if self.is_paused(tenure) || months.is_empty() {
+        let months = self.months_due(today);
+        if self.consent != Consent::In(tenure) || months.is_empty() {
             return Vec::new();
         }
         let spending = spending();

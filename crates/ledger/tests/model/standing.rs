@@ -15,7 +15,7 @@ use harrow_charter::{Amount, MemberId, Tenure};
 use harrow_ledger::papers::{Deed, Mark, Order};
 use harrow_ledger::wallet::Novelty;
 use harrow_ledger::wallet::standing::{
-    Month, Spending, Spent, StandingOrder, StandingTerms, Today, Watermark,
+    Consent, Month, Reading, Spending, Spent, StandingOrder, StandingTerms, Today, Watermark,
 };
 
 const LANDLORD: MemberId = MemberId(1);
@@ -53,6 +53,10 @@ struct World {
     lives: Vec<Life>,
 }
 
+fn agreed(month: Month, is_due: bool) -> Today {
+    Today::agreed(Reading { month, is_due }, Reading { month, is_due }).unwrap()
+}
+
 impl Life {
     fn set_terms(&mut self, month: Month) {
         let (payer, note, amount) = (MemberId(0), "rent".into(), (50 + self.rise).try_into().unwrap());
@@ -65,10 +69,10 @@ impl Life {
             last_month: None,
             set_on: Time::ZERO,
         };
-        let tenure = Some(Tenure::default());
+        let consent = Consent::In(Tenure::default());
         self.order = Some(match self.order.take() {
-            Some(order) => order.renewed(terms, Some(month), tenure),
-            None => StandingOrder::new(terms, month, tenure),
+            Some(order) => order.renewed(terms, Some(month), consent),
+            None => StandingOrder::new(terms, month, consent),
         });
     }
 
@@ -100,7 +104,7 @@ impl World {
         let is_history_lost = self.fault == Fault::LostHistory;
         next.push_mut(self.clone()).lives[at].set_terms(month);
         for is_due in [false, true] {
-            next.push_mut(self.clone()).lives[at].run(Today { month, is_due });
+            next.push_mut(self.clone()).lives[at].run(agreed(month, is_due));
         }
         if let Some(&payment) = self.account.get(life.head.next as usize) {
             let life = &mut next.push_mut(self.clone()).lives[at];
@@ -171,7 +175,7 @@ fn a_life_that_has_missed_only_groceries_pays_unasked() {
     let mut life = Life::default();
     life.pass((50.try_into().unwrap(), None), Some(false));
     life.set_terms(0);
-    life.run(Today { month: 0, is_due: true });
+    life.run(agreed(0, true));
     assert_eq!(life.pending.map(|(sum, rent)| (sum.hundredths(), rent.unwrap().0)), Some((50, 0)));
 }
 
@@ -179,9 +183,36 @@ fn a_life_that_has_missed_only_groceries_pays_unasked() {
 fn a_takeover_pauses_an_order_until_its_member_renews_it_and_a_missed_month_is_then_doubtful() {
     let (mut life, later) = (Life::default(), Tenure { generation: 0, takeover: 7 });
     life.set_terms(0);
-    let (mut order, today) = (life.order.unwrap(), Today { month: 1, is_due: true });
+    let (mut order, today) = (life.order.unwrap(), agreed(1, true));
     let nothing = || Spending { head: Watermark::default(), listed: Vec::new() };
     assert_eq!(order.fall_due(today, later, nothing), []);
-    let due = order.clone().renewed(order.terms, None, Some(later)).fall_due(today, later, nothing);
+    let due = order.clone().renewed(order.terms, None, Consent::In(later)).fall_due(today, later, nothing);
     assert_eq!(Vec::from_iter(due.iter().map(|it| (it.month, it.is_doubtful))), [(0, true), (1, false)]);
+}
+
+#[test]
+fn a_consent_given_during_a_takeover_holds_in_that_run_and_that_takeover_alone() {
+    use harrow_charter::Tenancy::{Holds, StoodDown, TakingOver};
+
+    let (mut life, [run, other]) = (Life::default(), [1, 2].map(Time::from_secs));
+    life.set_terms(0);
+    let terms = life.order.unwrap().terms;
+    let [first, second] = [7, 9].map(|takeover| Holds(Tenure { generation: 0, takeover }));
+    let is_paused_after = |looks: &[_]| {
+        let mut order = StandingOrder::new(terms.clone(), 0, Consent::now(TakingOver, run));
+        looks.iter().for_each(|&(tenancy, run)| order.review(tenancy, run));
+        looks.last().is_some_and(|&(tenancy, run)| order.is_paused(tenancy, run))
+    };
+    assert!(!is_paused_after(&[(TakingOver, run), (first, run), (first, other)]));
+    assert!(is_paused_after(&[(first, other)]));
+    assert!(is_paused_after(&[(first, run), (second, run)]));
+    assert!(is_paused_after(&[(StoodDown, run), (TakingOver, run), (second, run)]));
+}
+
+#[test]
+fn readings_that_differ_give_no_date() {
+    let due = Reading { month: 3, is_due: true };
+    for other in [Reading { month: 0, ..due }, Reading { is_due: false, ..due }] {
+        assert!(Today::agreed(due, other).is_none() && Today::agreed(other, due).is_none());
+    }
 }

@@ -5,8 +5,9 @@ use alloc::vec::Vec;
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::crossing::Shelved;
-use harrow_ledger::wallet::standing::{StandingOrder, Today};
+use harrow_ledger::wallet::standing::StandingOrder;
 use harrow_mesh::Port;
+use harrow_payments::wallet::Occasion;
 use harrow_payments::wallet::{Calendar, PayError};
 
 use super::Handset;
@@ -48,8 +49,12 @@ impl Handset {
         self.chassis.mesh.is_market_day(now) || self.chassis.mesh.is_jammed(now, Port::Ledger)
     }
 
-    pub fn run_standing_order(&mut self, now: Time, order: &StandingOrder, today: Today) {
-        self.chassis.with_turn(now, |turn| self.wallet.run_standing_order(turn, order, today));
+    pub fn run_standing_order(&mut self, now: Time, order: &StandingOrder, occasion: Occasion) {
+        self.chassis.with_turn(now, |turn| self.wallet.run_standing_order(turn, order, occasion));
+    }
+
+    pub fn outdate_images(&mut self, now: Time, payer: MemberId) {
+        self.chassis.with_turn(now, |turn| self.wallet.outdate_images(turn, payer));
     }
 
     pub fn given_back(&self, member: MemberId) -> Vec<GivenBack> {

@@ -40,7 +40,7 @@ async function monthlyChores() {
   const refused = orders.map(({ instalments }) => instalments[0]?.payment).filter((it) => it?.state === "refused" && !read().includes(it.id));
   return [
     ...(to_pay.length ? [["bills", t`You have ${plural(to_pay.length, "bill")} to pay: ${money(to_pay.reduce((sum, { owed }) => sum + owed, 0))}.`]] : []),
-    ...(orders.some(({ paused }) => paused) ? [["standing", t`Your standing orders are paused. Say which you still want.`]] : []),
+    ...(orders.some(({ paused, relays_date }) => paused || relays_date) ? [["standing", t`Your standing orders are paused. Say which you still want.`]] : []),
     ...refused.map(({ id, amount }) => ["standing", t`A standing order’s ${money(amount)} was refused, and is not tried again. Pay it by hand.`, String(id)]),
   ];
 }

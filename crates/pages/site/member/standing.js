@@ -12,7 +12,7 @@ import { me, stateBadge } from "./me.js";
 /**
  * @typedef {{ month: string, payment: { id: number, amount: number, state: string, waiting: string | null } }} Instalment
  * @typedef {{ id: number, payee: string, amount: number, note: string, day: number | null, last_month: string | null,
- *   next: string | null, paused: boolean, instalments: Instalment[] }} Order
+ *   next: string | null, paused: boolean, relays_date: string | null, instalments: Instalment[] }} Order
  */
 
 const FRAME = { back: link("standing"), tab: "pay" };
@@ -31,11 +31,13 @@ const instalmentRow = ({ month, payment: { id, amount, state, waiting } }) =>
     stateBadge(waiting === "confirmation" ? "held" : state)));
 
 /** @param {Order} order */
-function card({ id, payee, amount, note, last_month, next, paused, instalments }) {
+function card({ id, payee, amount, note, last_month, next, paused, relays_date, instalments }) {
   const tell = (/** @type {string} */ word) => () => post(`/v1/standing-orders/${id}/${word}`).then(wake);
   return h("section.card", { "aria-label": `${payee} ${note}` },
     h("p.spread", {}, h("strong", {}, theirs(payee), note && [" · ", theirs(note)]), h("span.sum", {}, money(amount))),
     paused ? [h("p.note.waiting", {}, PAUSED), action(t`Keep it`, tell("keep"))]
+      : relays_date ? [h("p.note.waiting", {}, t`The relays say that today is ${dayName(relays_date)}, and this handset’s clock does not. It waits until they agree.`),
+        action(t`The relays are right: pay it`, tell(`keep?date=${relays_date}`))]
       : h("small", {}, !next ? t`It has made its last payment.` : last_month ? t`Next on ${dayName(next)}, until ${monthName(last_month)}.` : t`Next on ${dayName(next)}.`),
     instalments.length > 0 && h("ul.rows", {}, instalments.slice(0, INSTALMENTS_SHOWN).map(instalmentRow)),
     h("div.pair", {}, h("a.button.plain", { href: link("order", { id }) }, t`Change`), action(next ? t`Stop it` : t`Remove it`, tell("stop"), ".danger")));
@@ -62,6 +64,7 @@ export async function order({ id, payee: picked, amount: price = "", note: about
   if (!payee) return { title: t`A standing order`, ...FRAME, ...directory(t`Who is to be paid?`, ["paid", "texted"], (/** @type {string} */ name) => link("order", { payee: name })) };
   const today = dateOf(me.account.now_s, me.clock);
   const months = Array.from({ length: MONTHS_AHEAD }, (_, ahead) => monthAt(monthCount(today) + ahead));
+  const farEnd = old?.last_month && monthCount(old.last_month) >= monthCount(today) + MONTHS_AHEAD ? [monthAt(monthCount(old.last_month))] : [];
   const days = Array.from({ length: 31 }, (_, place) => [String(place + 1), place === 30 ? t`The last` : String(place + 1)]);
   /** @param {Record<string, string>} typed */
   async function submit({ amount, note = old?.note ?? "", day, first_month, last_month }) {
@@ -79,7 +82,7 @@ export async function order({ id, payee: picked, amount: price = "", note: about
       !old && field(t`What is it for?`, { name: "note", value: about, maxlength: 100 }),
       choice(t`Day of the month`, "day", [["", t`Any quiet night`], ...days], String(old?.day ?? "")),
       h("div.pair", {}, !old?.next && choice(t`First month`, "first_month", months, wanted),
-        choice(t`Last month`, "last_month", [["", t`No end`], ...months], old?.last_month)),
+        choice(t`Last month`, "last_month", [["", t`No end`], ...months, ...farEnd], old?.last_month)),
       h("small", {}, t`If this month’s day has passed, and it is the first month, it is paid at once.`),
       h("button.large", {}, old ? t`Save` : t`Set it up`)),
   };

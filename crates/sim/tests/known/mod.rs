@@ -2,11 +2,16 @@
 
 use std::fmt::Display;
 
-/// The promises that something ends. To break one loses nothing, and gives no wrong answer.
+/// The promises that something ends. A run that stops too soon breaks them, so a test that allows them needs a twin in
+/// which the same run is given the time or the help that it lacks.
 pub const PROGRESS: &[&str] = &[
     "nothing stays pending",
     "an affordable payment is paid",
     "every balance is checked in the end",
+    "a payment that five witnesses voted for reaches its payee",
+    "no text is lost",
+    "a stored text is acknowledged",
+    "an unchecked balance catches up in the end",
     "every node settles",
     "every account can pay again",
 ];

@@ -1,9 +1,8 @@
 //! A client repeats a request's id on a disk that does not know it.
 
+use harrow_base::RequestId;
 use harrow_base::disk::Disk;
-use harrow_base::{RequestId, Time};
 use harrow_ledger::papers::{Deed, Mark, Order, SaleNumber, Stamp};
-use harrow_ledger::wallet::standing::{STANDING_ORDERS, StandingOrder, StandingTerms, Today};
 use harrow_payments::wallet::Outcome::{self, Completed, Released};
 use harrow_payments::wallet::{Novelty, PaidFor, PayError, Purchase, Terms, Waiting};
 use itertools::iproduct;
@@ -12,6 +11,7 @@ use crate::closing_the_books::{WEEK_S, trade};
 use crate::dead_witnesses::kill;
 use crate::exchange::*;
 use crate::history::forget;
+use crate::standing_orders::{ask_for, rent};
 
 const ID: RequestId = RequestId(1 << 40);
 const OTHER_ID: RequestId = RequestId(1 << 41);
@@ -485,29 +485,14 @@ fn a_line_of_a_sheet_is_held_if_its_sum_has_changed_and_is_found_if_only_its_not
 
 #[test]
 fn a_month_that_was_paid_under_a_false_date_is_not_paid_again_at_another_sum() {
-    let terms = |sum| StandingTerms {
-        payer: ANN,
-        payee: CAT,
-        note: "Rent".into(),
-        amount: amount(sum),
-        day: Some(1),
-        last_month: None,
-        set_on: Time::ZERO,
-    };
-    let run = |exchange: &mut Exchange, order: &StandingOrder, month| {
-        let today = Today { month, is_due: true };
-        exchange.with_wallet(ANN, |wallet, turn| wallet.run_standing_order(turn, order, today));
-        exchange.settle();
-        STANDING_ORDERS.load::<Vec<_>>(&exchange.copy_disk(ANN)).unwrap().remove(0).1
-    };
     after_each_loss(
-        |exchange| _ = run(exchange, &StandingOrder::new(terms(100), 1, None), 1),
+        |exchange| _ = ask_for(exchange, rent(100, 1), 1),
         |exchange| {
             exchange.settle();
-            let order = run(exchange, &StandingOrder::new(terms(110), 0, None), 0);
+            let order = ask_for(exchange, rent(110, 0), 0);
             confirm_if_held(exchange, order.terms.request(0));
             assert_eq!(exchange.balance(CAT), 210);
-            run(exchange, &order, 1);
+            ask_for(exchange, order.clone(), 1);
             assert_eq!(
                 (exchange.held_on(handset(ANN)), exchange.balance(CAT)),
                 (vec![order.terms.request(1)], 210)
