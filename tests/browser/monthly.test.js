@@ -50,6 +50,16 @@ test("a sheet is previewed, a bad one pays nobody, and a good one pays each line
   await expect.poll(async () => (await read(valley, "Ada", "payments")).map(({ state }) => state)).toEqual(Array(3).fill("completed"));
   expect(await Promise.all(["Bruno", "Hugo", "Edith"].map((name) => taken(valley, name)))).toEqual([[1050], [500], [100]]);
 
+  const renamed = (name, ...more) => valley.cli("Ada", ["pay-sheet", file, "--name", name, ...more], PIN);
+  await expect(renamed("Wages March", "--accept")).rejects.toThrow("you have paid “Bruno” 10.50 already");
+  expect(await renamed("Wages March", "--again")).toContain("it would make 2 payments");
+  expect(await renamed("WAGES, MARCH", "--accept")).toContain("0 payments");
+  await ada.getByLabel("Name of this sheet").fill("Wages March");
+  await preview("Name,Amount\nEdith,2\n");
+  await expect(ada.getByText("Line 2 may be a repeat: you have paid “Edith” 1.00 already.")).toBeVisible();
+  await expect(ada.getByRole("button", { name: "Pay 2.00, repeats too" })).toBeVisible();
+  await inspect(ada, "sheet-repeat");
+
   await recover(valley);
   await expect.poll(async () => (await read(valley, "Ada", "statement")).count).toBe(3);
   await expect(paySheet("Name,Amount,Note\nBruno,11,Hedging\n")).rejects.toThrow("a sheet of this name had 10.50");
@@ -137,6 +147,26 @@ test("dues are announced and set up in two taps, and the desk lists who owes", a
   await expect(ada.getByRole("region", { name: "Sam Dues" })).toContainText("Next on");
   await press(ada, "Stop it");
   await expect(ada.getByRole("region")).toHaveCount(0);
+});
+
+test.describe("at noon", () => {
+  test.use({ leaps: noonOfSecond(1) });
+
+  test("an order that only the relays' date makes due waits for its member's word", async ({ valley }) => {
+    await pays(valley, "Ada", "Bruno", "1");
+    await restartWithClockBack(valley, "Ada", -10 * 75 * 86_400);
+    const rent = ["standing-order", "set", "Hugo", "10", "--day", "1"];
+    await expect.poll(() => valley.cli("Ada", rent).catch((it) => it.stderr)).toContain("give the first month");
+    expect(await valley.cli("Ada", [...rent, "--first-month", month(noonOfSecond(1))])).toContain("it waits, since the relays say");
+    const ada = await valley.open("Ada");
+    await follow(ada, "Your standing orders are paused");
+    await expect(ada.getByText("The relays say that today is")).toBeVisible();
+    await inspect(ada, "standing-date");
+    await valley.cli("Ada", ["standing-order", "keep", (await orders(valley))[0].id]);
+    expect(await instalments(valley)).toEqual([]);
+    await press(ada, "The relays are right: pay it");
+    await expect.poll(() => taken(valley, "Hugo")).toEqual([1000]);
+  });
 });
 
 test("a new sum keeps an order's day and its end, however far off that is", async ({ valley }) => {

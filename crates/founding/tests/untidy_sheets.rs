@@ -273,3 +273,46 @@ fn sums_are_read_in_other_digits_and_as_warily() {
         "may be one number or two cells",
     );
 }
+
+#[test]
+fn a_comma_counts_thousands_only_where_the_column_shows_that_it_is_no_decimal_comma() {
+    let with = |other| format!("name\tvillage\tlimit\nAnn\tFoot\t12,375\nBen\tFoot\t{other}\n");
+    for other in ["96,50", "96"] {
+        assert_refused(with(other), 2, "may have a decimal comma");
+    }
+    assert_eq!(["96.50", "£96.50"].map(|it| read(with(it))), ["Ann 1237500, Ben 9650"; 2]);
+    assert_refused("name,village,limit\nAnn,Foot,\"12,375\"\nBen,Foot,\"96,50\"\n", 2, "decimal comma");
+}
+
+#[test]
+fn a_hidden_row_or_column_is_not_read_unseen() {
+    assert_refused(workbook(|page| page.set_row_hidden(1).unwrap()), 2, "a hidden row");
+    assert_refused(workbook(|page| page.set_column_hidden(2).unwrap()), 2, "“Limit” holds a hidden column");
+    assert_eq!(
+        read(workbook(|page| page.set_column_hidden(3).unwrap().set_row_hidden(5).unwrap())),
+        "Ann 5000"
+    );
+}
+
+#[test]
+fn a_total_must_be_what_its_lines_come_to() {
+    let with = |total| format!("name,village,limit\nAnn,Foot,2.50\nBen,Foot,6\nTotal,,{total}\n");
+    assert_eq!(["8.50", ""].map(|it| read(with(it))), ["Ann 250, Ben 600"; 2]);
+    assert_refused(with("6"), 4, "is 6.00, and the lines above it come to 8.50");
+}
+
+#[test]
+fn pay_is_not_taken_for_the_amount_beside_other_sums() {
+    let refusal = |headings| {
+        let file = format!("Name,{headings}\nAnn,120,20,100\n");
+        let sheet =
+            harrow_sheet::Sheet::read(file.as_bytes(), &[harrow_sheet::members::NAME, harrow_sheet::AMOUNT]);
+        sheet.err().map(|it| it.to_string())
+    };
+    for (headings, rival) in
+        [("Pay,Deductions,Net pay", "Net pay"), ("Hours,Wage,Total", "Total"), ("Amount,Tax,Net", "Net")]
+    {
+        assert!(refusal(headings).unwrap().contains(&format!("and “{rival}” may each")), "{headings}");
+    }
+    assert_eq!(refusal("Gross,Tax,Amount"), None);
+}

@@ -37,6 +37,14 @@ pub enum Mark {
 }
 
 impl Table {
+    /// Whether some cell of this column has a decimal point, or the sign of a currency that is written with one, and none has a
+    /// decimal comma. Otherwise `12,375` may be twelve and a bit.
+    pub fn groups_by_commas(&self, place: usize) -> bool {
+        let cells = self.rows.iter().filter_map(|(_, cells)| cells.get(place));
+        let points = Vec::from_iter(cells.filter_map(money::decimal_mark));
+        self.delimiter != Some(b';') && points.contains(&'.') && !points.contains(&',')
+    }
+
     /// The `known` headings decide the delimiter or the worksheet.
     pub fn read(file: &[u8], rows_max: usize, known: &[Column]) -> Result<Self> {
         ensure!(file.len() <= BYTES_MAX, "keep the file to {} MB", BYTES_MAX >> 20);

@@ -3,9 +3,11 @@
 
 mod file;
 mod headings;
+mod hidden;
 pub mod members;
 mod money;
 mod row;
+mod sums;
 mod text;
 mod units;
 mod workbook;
@@ -16,9 +18,10 @@ use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use self::file::Table;
+use self::file::{Line, Table};
 use self::headings::{Heading, is_title, is_total};
 pub use self::row::Row;
+pub use self::sums::AMOUNT;
 
 /// Room for twenty thousand members with their applications.
 pub const BYTES_MAX: usize = 16 << 20;
@@ -63,6 +66,10 @@ pub struct Sheet {
     header_cells: usize,
     /// The rows below them.
     table: Table,
+    /// The row of totals below those.
+    total: Option<Line>,
+    /// By column: whether its cells show that a comma can only group thousands.
+    groups_by_commas: Vec<bool>,
     /// By column: see [`Table::holds_figures`].
     holds_figures: Vec<bool>,
     currency: String,
@@ -87,13 +94,18 @@ impl Sheet {
             );
             table.notes.push(format!("Line {line} is a title, and is left out."));
         }
-        table.notes.extend(total.map(|(line, _)| format!("Line {line} is a total, and is left out.")));
+        table
+            .notes
+            .extend(total.as_ref().map(|(line, _)| format!("Line {line} is a total, and is left out.")));
         let holds_figures = (0..headings.len()).map(|place| table.holds_figures(place)).collect();
+        let groups_by_commas = (0..headings.len()).map(|place| table.groups_by_commas(place)).collect();
         let sheet = Self {
             headings,
             line,
             header_cells: header.len(),
             table,
+            total,
+            groups_by_commas,
             holds_figures,
             currency: String::new(),
         };
@@ -101,7 +113,7 @@ impl Sheet {
             let both = sheet.headings.iter().filter(|it| it.1 == Some(twice)).map(|it| &it.0).join("” and “");
             bail!("line {line}: the columns “{both}” both give the {}: keep one", twice[0]);
         }
-        sheet.check_rival_sums().map(|()| sheet)
+        sheet.check_rival_sums().and(sheet.check_rival_amounts()).map(|()| sheet)
     }
 
     /// Lets a heading name this currency, as in `Limit (Harrows)`.
@@ -162,7 +174,8 @@ impl Sheet {
             let row = Row { sheet: self, line: *line, cells };
             row.check().and_then(|()| convert(&row)).map_err(|error| row.fault(&error))
         });
-        let (rows, faults) = converted.partition_result();
+        let (rows, mut faults): (_, Vec<_>) = converted.partition_result();
+        faults.extend(self.check_totals().err());
         let unused = self.other_columns().filter(|it| !it.1.is_empty()).map(|it| it.0.into()).collect();
         (rows, Import { faults, unused, notes: self.table.notes.clone(), ..Import::default() })
     }

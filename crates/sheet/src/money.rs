@@ -28,6 +28,15 @@ pub fn is_negative(sum: &str) -> bool {
     [before, after].iter().any(|it| it.contains(MINUSES)) || before.contains('(') && after.contains(')')
 }
 
+/// What this sum shows to part units from hundredths.
+pub fn decimal_mark(sum: &str) -> Option<char> {
+    let sum = plain(sum);
+    let figures = sum.trim_end_matches(|it: char| !it.is_ascii_digit());
+    let written = figures.rmatch_indices(['.', ',']).next().filter(|(at, _)| figures.len() - at <= 3);
+    let is_implied = sum.contains(['£', '$', '¥']) || sum.matches(',').count() > 1;
+    written.and_then(|(_, mark)| mark.chars().next()).or(is_implied.then_some('.'))
+}
+
 /// `None` if it is no sum, or could be either of two. That is so of `1.500`, and of `1,500` with `decimal_commas`.
 pub fn hundredths(sum: &str, decimal_commas: bool) -> Option<i64> {
     let sum = &plain(sum);

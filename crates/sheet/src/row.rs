@@ -47,7 +47,12 @@ impl Row<'_> {
         };
         // A spreadsheet's accounting format shows zero as a dash.
         let is_zero = cell.trim_start_matches(['£', '$', '€', ' ']) == "-";
-        let sum = money::hundredths(&cell, self.sheet.table.delimiter == Some(b';')).or(is_zero.then_some(0));
+        let sum = money::hundredths(&cell, !self.sheet.groups_by_commas[place]).or(is_zero.then_some(0));
+        ensure!(
+            sum.is_some() || money::hundredths(&cell, false).is_none(),
+            "“{cell}” may have a decimal comma or count thousands: write “{}” with no comma, like 1500 or 1.50",
+            column[0]
+        );
         ensure!(
             sum.is_some() || cell.is_empty(),
             "mend “{}”, which is “{cell}”: write it in digits with at most two after the point, like 1500.50",
@@ -72,7 +77,7 @@ impl Row<'_> {
         self.sheet.other_headings().map(|(place, heading)| (heading.into(), cell(place))).collect()
     }
 
-    fn mark(&self, place: usize) -> Option<Mark> {
+    pub(crate) fn mark(&self, place: usize) -> Option<Mark> {
         self.sheet.table.marks.get(&(self.line, place)).copied()
     }
 

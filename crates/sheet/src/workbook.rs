@@ -10,6 +10,7 @@ use zip::ZipArchive;
 
 use crate::file::{Mark, Table, UNREADABLE, check_size};
 use crate::headings::{self, TOP_ROWS};
+use crate::hidden::Hidden;
 use crate::{BYTES_MAX, Column};
 
 const UNPACKED_BYTES_MAX: u128 = 100 << 20;
@@ -17,6 +18,8 @@ const UNPACKED_BYTES_MAX: u128 = 100 << 20;
 const DATE: Mark = Mark::Unfit("a date or a time: format the cell as a number or as text, and type it again");
 const ERROR: Mark = Mark::Unfit("a formula's error: mend the formula");
 const MERGED: Mark = Mark::Unfit("a part of a merged cell: unmerge it, and fill in each part");
+const HIDDEN_ROW: Mark = Mark::Unfit("a cell of a hidden row: unhide the row to have it read, or delete it");
+const HIDDEN_COLUMN: Mark = Mark::Unfit("a hidden column: unhide it to have it read, or delete it");
 const UNCALCULATED: Mark = Mark::Unfit(
     "a formula that has not been calculated: open the workbook in a spreadsheet program, recalculate and save it",
 );
@@ -38,7 +41,7 @@ pub fn read(mut archive: ZipArchive<Cursor<&[u8]>>, rows_max: usize, known: &[Co
     let settings = settings.and_then(|it| read_to_string(it.take(BYTES_MAX as u64)).ok()).unwrap_or_default();
     let awaits_calculation =
         ["1", "true"].iter().any(|it| settings.contains(&format!("fullCalcOnLoad=\"{it}\"")));
-    let xlsx = Xlsx::new(archive.into_inner()).ok().context(UNREADABLE)?;
+    let xlsx = Xlsx::new(archive.clone().into_inner()).ok().context(UNREADABLE)?;
     let all = xlsx.sheets_metadata().to_vec();
     let mut workbook = Workbook { xlsx, awaits_calculation };
     let shown = all.iter().filter(|it| it.visible == SheetVisible::Visible).map(|it| &it.name);
@@ -50,8 +53,21 @@ pub fn read(mut archive: ZipArchive<Cursor<&[u8]>>, rows_max: usize, known: &[Co
     let mut table = workbook.worksheet(name, rows_max)?;
     check_size(table.rows.len(), rows_max, 0)?;
     workbook.mark_merged_cells(name, &mut table)?;
+    mark_hidden_cells(&Hidden::of(&mut archive, name).ok().context(UNREADABLE)?, &mut table);
     table.notes.extend((all.len() > 1).then(|| format!("Only the worksheet “{name}” is read.")));
     Ok(table)
+}
+
+/// What is hidden may be meant, as under a filter, or may not, as a leaver's line is.
+fn mark_hidden_cells(hidden: &Hidden, table: &mut Table) {
+    let width = table.rows.iter().map(|(_, cells)| cells.len()).max().unwrap_or(0);
+    let columns = Vec::from_iter((0..width).filter(|&place| hidden.has_column(place)));
+    for &(line, _) in &table.rows {
+        table.marks.extend(columns.iter().map(|&place| ((line, place), HIDDEN_COLUMN)));
+        if hidden.has_line(line) {
+            table.marks.extend((0..width).map(|place| ((line, place), HIDDEN_ROW)));
+        }
+    }
 }
 
 impl Workbook<'_> {

@@ -25,6 +25,9 @@ pub enum Command {
         /// Pay it
         #[arg(long)]
         accept: bool,
+        /// Pay even the lines that seem to have been paid already, by hand or under another name
+        #[arg(long)]
+        again: bool,
         #[command(flatten)]
         handset: Handset,
     },
@@ -95,10 +98,16 @@ pub enum Standing {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::PaySheet { file, name, accept, handset } => {
+        Command::PaySheet { file, name, accept, again, handset } => {
             let bytes = std::fs::read(&file).reading(&file, "check its name")?;
-            let path =
-                with_query("/v1/pay-sheet", [("name", Some(name)), ("accept", Some(accept.to_string()))]);
+            let path = with_query(
+                "/v1/pay-sheet",
+                [
+                    ("name", Some(name)),
+                    ("accept", Some(accept.to_string())),
+                    ("again", Some(again.to_string())),
+                ],
+            );
             let sheet: PaySheet = handset.visit(async |visit| visit.upload(&path, bytes).await).await?;
             handset.report(&sheet, |it| pay_sheet(it, accept))?;
             ensure!(sheet.faults.is_empty(), "nobody can be paid until that is mended");

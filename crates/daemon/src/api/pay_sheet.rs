@@ -2,7 +2,9 @@
 //!
 //! Each line's id comes from the sheet's name, its payee and its note. So a sheet that is given again pays only its new lines.
 
-use std::collections::BTreeMap;
+mod repeats;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use aide::axum::ApiRouter;
@@ -14,16 +16,17 @@ use axum::extract::rejection::{BytesRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Query};
 use harrow_base::RequestId;
 use harrow_charter::stewardship::Membership;
-use harrow_charter::{Amount, MemberId};
+use harrow_charter::{Amount, MemberId, Tenancy};
 use harrow_ledger::papers::Order;
 use harrow_ledger::wallet::standing::derived_id;
 use harrow_member::account::Funds;
 use harrow_node::{Handset, NOTE_BYTES_MAX, Novelty, PaidFor, Purchase, Terms};
 use harrow_sheet::members::NAMES;
-use harrow_sheet::{Column, Import, Row, Sheet};
+use harrow_sheet::{AMOUNT, Column, Import, Row, Sheet};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use self::repeats::{Repeats, letters};
 use super::account::payments_of;
 use super::forms::State;
 use super::handset::retired_key;
@@ -35,7 +38,6 @@ use crate::names::spelling;
 
 /// Half of the orders that the witnesses keep of an account, so that a repeat on another disk can find them all.
 const LINES_MAX: usize = 500;
-const AMOUNT: Column = &["amount", "sum", "pay", "wage", "wages"];
 const NOTE: Column = &["note", "notes", "description", "reference", "memo"];
 
 #[derive(Default, Deserialize, JsonSchema)]
@@ -44,6 +46,8 @@ struct Choice {
     payer: Option<String>,
     name: String,
     accept: bool,
+    /// The member has seen which lines seem to have been paid under another name, and wants them paid.
+    again: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -70,6 +74,8 @@ pub struct Line {
     pub note: String,
     /// Of the payment that this sheet has made for it before, if any.
     pub earlier: Option<State>,
+    /// It is new, but looks like a payment that was made by hand or under another name.
+    pub seems_paid: bool,
 }
 
 struct Entry {
@@ -88,22 +94,27 @@ async fn pay(
     choice: Result<Query<Choice>, QueryRejection>,
     file: Result<Bytes, BytesRejection>,
 ) -> Reply<PaySheet> {
-    let (Query(Choice { payer, name, accept }), file) = (choice?, file?);
+    let (Query(Choice { payer, name, accept, again }), file) = (choice?, file?);
     let (payer, handle) = (caller.own("payer", payer.as_deref())?, caller.handle.clone());
     if name.trim().is_empty() || name.len() > NOTE_BYTES_MAX {
         return Err(Problem::invalid(
             "name: give the sheet a short name of its own, like “Wages, March 2027”",
         ));
     }
+    let likeness = letters(&name);
     let reading = tokio::task::spawn_blocking(move || read(&file, payer, name.trim(), &caller));
     let (entries, import) = reading.await.map_err(anyhow::Error::from)?.map_err(Problem::unfit)?;
     // In one turn, so that all of it reaches the disk or none does.
     let ask = move |turn: Turn<Handset>| {
         check_holds(turn.node, payer)?;
-        let sheet = preview(&turn, payer, &entries, import);
+        let sheet = preview(&turn, payer, &entries, import, &Repeats::new(&turn, payer, &likeness, again));
+        if !turn.node.is_balance_checked(payer) && !turn.node.is_checking_balance(payer) {
+            turn.node.check_balance(payer, turn.now);
+        }
         if accept {
             Import { faults: sheet.faults.clone(), ..Import::default() }.check().map_err(Problem::unfit)?;
-            for Entry { id, purchase, .. } in entries {
+            let made = BTreeSet::from_iter(payments_of(turn.node, payer).iter().map(|it| it.request));
+            for Entry { id, purchase, .. } in entries.into_iter().filter(|it| !made.contains(&it.id)) {
                 let made = turn.node.pay_as(turn.now, id, purchase, Terms::MayBeOld, Novelty::MayHaveChanged);
                 made.map_err(|error| {
                     Problem::invalid(format!("{error}. Give the sheet again later, for the rest"))
@@ -153,13 +164,19 @@ fn read(file: &[u8], payer: MemberId, sheet_name: &str, caller: &Caller) -> Resu
     Ok((entries.into_iter().flatten().collect(), import))
 }
 
-fn preview(turn: &Turn<Handset>, payer: MemberId, entries: &[Entry], import: Import) -> PaySheet {
+fn preview(
+    turn: &Turn<Handset>,
+    payer: MemberId,
+    entries: &[Entry],
+    import: Import,
+    repeats: &Repeats,
+) -> PaySheet {
     let Import { unused, mut notes, mut faults, .. } = import;
     let (charter, payments) = (turn.node.charter(), payments_of(turn.node, payer));
     let room = Funds::of(turn.node, payer, &payments).room;
     let payments = BTreeMap::from_iter(payments.iter().map(|it| (it.request, it)));
     let past = turn.node.past_payments(payer);
-    let mut lines = Vec::new();
+    let (mut lines, ids) = (Vec::new(), BTreeSet::from_iter(entries.iter().map(|it| it.id)));
     for &Entry { line, id, ref purchase } in entries {
         let (payee, made) = (charter.member(purchase.payee).name.to_owned(), payments.get(&id));
         let state_of =
@@ -167,15 +184,21 @@ fn preview(turn: &Turn<Handset>, payer: MemberId, entries: &[Entry], import: Imp
         let earlier =
             made.map(|it| State::of(it)).or_else(|| turn.node.first_try(id, purchase).map(state_of));
         let changed = match made {
-            Some(made) => (made.purchase != *purchase)
-                .then(|| format!("{} and “{}”", show(made.purchase.amount), made.purchase.note)),
+            Some(made) => (made.purchase.amount != purchase.amount).then(|| show(made.purchase.amount)),
             None => {
                 past.iter().find(|it| purchase.was_changed_since(id, &it.0)).map(|it| show(it.0.amount()))
             }
         };
+        let like = repeats.like(purchase, &ids).filter(|_| earlier.is_none() && changed.is_none()).map(show);
         if let Some(terms) = changed {
             faults.push(format!(
-                "line {line}: a sheet of this name had {terms} for “{payee}”: put that back, or give this sheet another name"
+                "line {line}: a sheet of this name had {terms} for “{payee}”: put that back, and pay any difference by hand. A new month's sheet needs a new name"
+            ));
+        } else if let Some(sum) = like.as_ref().filter(|_| repeats.are_wanted) {
+            notes.push(format!("Line {line} may be a repeat: you have paid “{payee}” {sum} already."));
+        } else if let Some(sum) = &like {
+            faults.push(format!(
+                "line {line}: you have paid “{payee}” {sum} already, by hand or under another name: delete this line, or add --again to pay them again"
             ));
         } else if matches!(earlier, Some(State::Refused | State::Released)) {
             notes.push(format!(
@@ -189,12 +212,18 @@ fn preview(turn: &Turn<Handset>, payer: MemberId, entries: &[Entry], import: Imp
             amount: purchase.amount.hundredths(),
             note: purchase.note.clone(),
             earlier,
+            seems_paid: like.is_some(),
         });
     }
     let new = lines.iter().filter(|it| it.earlier.is_none());
     let (count, total) = (new.clone().count(), new.map(|it| i128::from(it.amount)).sum());
     if count > 0 && (charter.is_frozen(payer) || charter.membership(payer) != Membership::Staying) {
         faults.push("your key is frozen, or you are leaving the exchange: ask the steward".into());
+    } else if count > 0 && turn.node.tenancy(payer) == Tenancy::TakingOver {
+        faults.push(
+            "this handset is still finding out what is left to spend: give the sheet again in a few minutes"
+                .into(),
+        );
     } else if total > room {
         faults.push(format!(
             "the lines come to {}, and {} is left to spend: pay less, or ask for a higher limit",

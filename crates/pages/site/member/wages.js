@@ -9,7 +9,7 @@ import { importForm, unusedColumns } from "../shared/sheets.js";
 import { link } from "../shared/shell.js";
 import { stateBadge } from "./me.js";
 
-/** @typedef {{ payee: string, amount: number, note: string, earlier: string | null }} Line */
+/** @typedef {{ payee: string, amount: number, note: string, earlier: string | null, seems_paid: boolean }} Line */
 
 /** @param {Line} line */
 const row = ({ payee, amount, note, earlier }) =>
@@ -21,16 +21,17 @@ const row = ({ payee, amount, note, earlier }) =>
  * @param {Record<string, string>} chosen
  */
 async function preview(file, { name }) {
-  const send = (/** @type {boolean} */ accept) => post(withQuery("/v1/pay-sheet", { name, accept }), file);
-  const { lines, count, total, room, unused, notes, faults } = await send(false);
+  const send = (/** @type {boolean} */ accept, /** @type {boolean} */ again) => post(withQuery("/v1/pay-sheet", { name, accept, again }), file);
+  const { lines, count, total, room, unused, notes, faults } = await send(false, true);
+  const again = lines.some((/** @type {Line} */ line) => line.seems_paid);
   const outlook = t`${plural(count, "payment")} will be made, of ${money(total)} in all. You have ${money(room)} left to spend.`;
   return {
     summary: [...(faults.length ? [] : [outlook]), ...unusedColumns(unused), ...notes],
     details: lines.length > 0 && h("ul.rows", { "aria-label": t`Lines` }, lines.map(row)),
     faults,
     obstacle: t`Nobody is paid`,
-    label: t`Pay ${money(total)}`,
-    accept: count ? () => send(true).then(() => t`They are on their way, and thirty take a few minutes. Your statement shows how each stands.`) : null,
+    label: again ? t`Pay ${money(total)}, repeats too` : t`Pay ${money(total)}`,
+    accept: count ? () => send(true, again).then(() => t`They are on their way, and thirty take a few minutes. Your statement shows how each stands.`) : null,
   };
 }
 

@@ -327,6 +327,7 @@ export default {
   "Pay it, unless it was paid": "ادفعها، ما لم تكن قد دُفعت",
   "Pay the refund": "ادفع المبلغ المردود",
   "Pay them by standing order": "ادفعها بأمر دائم",
+  "Pay {0}, repeats too": "ادفع {0}، مع المكرر",
   "Pay {0}": "ادفع {0}",
   "Payment": "الدفعة",
   "Payments for this sale": "دفعات هذه البيعة",

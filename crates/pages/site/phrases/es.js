@@ -327,6 +327,7 @@ export default {
   "Pay it, unless it was paid": "Pagarlo, salvo que ya se pagara",
   "Pay the refund": "Pagar el reembolso",
   "Pay them by standing order": "Pagarlas con un pago fijo",
+  "Pay {0}, repeats too": "Pagar {0}, con las repeticiones",
   "Pay {0}": "Pagar {0}",
   "Payment": "Pago",
   "Payments for this sale": "Pagos de esta venta",

@@ -13,7 +13,7 @@ use harrow_base::RequestId;
 
 use super::Payer;
 use crate::papers::Order;
-use crate::wallet::{Context, Keyed, Stage};
+use crate::wallet::{Context, Keyed, Novelty, Stage};
 
 /// What shows that the account has been used without this disk.
 #[derive(Clone, Copy)]
@@ -42,6 +42,24 @@ impl Payer {
     /// Whether a client may have repeated it, and the member has not said otherwise.
     pub(super) fn may_be_repeat(&self, request: RequestId, keyed: &Keyed) -> bool {
         keyed.may_be_repeat(request) && !self.confirmed.contains(&request)
+    }
+
+    /// A sheet's lines are accepted together, against the funds that the device knew of. If it has since passed another's
+    /// order and they no longer fit in `funds`, they are all held, so that the sheet is not paid in part.
+    pub fn hold_uncovered_lines(&mut self, cx: &mut Context, funds: i128) {
+        if !self.account.last_was_foreign {
+            return;
+        }
+        let is_line = |&(request, keyed): &(RequestId, &Keyed)| {
+            keyed.mark == keyed.purchase.mark(request, Novelty::MayHaveChanged)
+                && !keyed.wants_release
+                && !self.confirmed.contains(&request)
+        };
+        let lines = self.payments.open().filter(|(_, it)| it.stage != Stage::Held).filter(is_line);
+        let lines = Vec::from_iter(lines.map(|(request, it)| (request, i128::from(it.purchase.amount))));
+        if lines.len() > 1 && lines.iter().map(|it| it.1).sum::<i128>() > funds {
+            lines.into_iter().for_each(|(request, _)| self.hold(cx, request));
+        }
     }
 
     /// Takes a request out of line until the member [confirms](Self::confirm) or releases it.

@@ -21,6 +21,8 @@ impl Purse {
     pub(super) fn sign_next(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let was_unlocking = self.payer.is_unlocking();
         self.release_doubtful_refunds(turn);
+        let funds = self.credit_left(turn) + self.till.at_least();
+        self.payer.hold_uncovered_lines(&mut turn.context(), funds);
         self.give_way(turn);
         let is_lapsing = self.payer.payments().lapsing().next().is_some();
         let has_request = self.payer.payments().first_in_line().is_some();

@@ -1,0 +1,31 @@
+//! A sheet's lines are paid together or not at all.
+
+use harrow_base::RequestId;
+use harrow_payments::wallet::{Novelty, PaidFor, Terms};
+
+use crate::exchange::*;
+
+#[test]
+fn a_sheet_that_a_guests_payment_has_left_uncovered_is_held_whole_and_one_that_is_still_covered_is_paid() {
+    for (percent_spent, is_covered) in [(30, true), (70, false)] {
+        let mut exchange = Exchange::in_use();
+        let funds = exchange.balance(ANN) + i128::from(charter().credit_limit(ANN));
+        let share = |percent| u64::try_from(funds * percent / 100).unwrap();
+        let (holder, before) = (exchange.set_aside(ANN), exchange.balance(CAT));
+        exchange.switch_on(GUEST);
+        exchange.key_in(GUEST, purchase(ANN, BEN, share(percent_spent), PaidFor::Anything)).unwrap();
+        exchange.settle();
+        exchange.switch_off(GUEST);
+        exchange.bring_back(holder);
+        let lines = [1, 2, 3].map(|line| RequestId(line << 40));
+        exchange.with_wallet(ANN, |wallet, turn| {
+            for id in lines {
+                let line = purchase(ANN, CAT, share(20), PaidFor::Anything);
+                wallet.pay_as(turn, id, line, Terms::MayBeOld, Novelty::MayHaveChanged).unwrap();
+            }
+        });
+        exchange.wait_s(3600);
+        let expected = if is_covered { (3 * i128::from(share(20)), vec![]) } else { (0, lines.into()) };
+        assert_eq!((exchange.balance(CAT) - before, exchange.held_on(handset(ANN))), expected);
+    }
+}
