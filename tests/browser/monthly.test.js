@@ -1,7 +1,7 @@
 // Wages, rent, bills and dues.
 
 import { writeFileSync } from "node:fs";
-import { expect, follow, heading, inspect, loseAnswer, pays, press, problem, restartWithClockBack, tab, test } from "./valley.js";
+import { expect, follow, heading, inspect, loseAnswer, pays, press, problem, restartWithClockBack, restartWithSetting, tab, test } from "./valley.js";
 
 const PIN = { HARROW_PIN: "2468", HARROW_NEW_PIN: "2468" };
 const month = (date = new Date()) => date.toLocaleDateString("sv").slice(0, 7);
@@ -154,10 +154,11 @@ test.describe("at noon", () => {
 
   test("an order that only the relays' date makes due waits for its member's word", async ({ valley }) => {
     await pays(valley, "Ada", "Bruno", "1");
-    await restartWithClockBack(valley, "Ada", -10 * 75 * 86_400);
+    // By this setting the relays' date is 45 days before the one that the handset's clock has.
+    await restartWithSetting(valley, "Ada", /(?<=start_unix_s = )\d+/, (start) => start - 45 * 86_400);
     const rent = ["standing-order", "set", "Hugo", "10", "--day", "1"];
     await expect.poll(() => valley.cli("Ada", rent).catch((it) => it.stderr)).toContain("give the first month");
-    expect(await valley.cli("Ada", [...rent, "--first-month", month(noonOfSecond(1))])).toContain("it waits, since the relays say");
+    expect(await valley.cli("Ada", [...rent, "--first-month", month(new Date(noonOfSecond(1) - 45 * 86_400_000))])).toContain("it waits, since the relays say");
     const ada = await valley.open("Ada");
     await follow(ada, "Your standing orders are paused");
     await expect(ada.getByText("The relays say that today is")).toBeVisible();

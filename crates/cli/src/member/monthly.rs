@@ -176,7 +176,9 @@ fn pay_sheet(sheet @ PaySheet { count, unused, notes, faults, .. }: &PaySheet, i
     lines(&Vec::from_iter(all), String::clone)
 }
 
-fn order(Order { id, payee, amount, note, next, paused, last_month, relays_date, .. }: &Order) -> String {
+fn order(
+    Order { id, payee, amount, note, next, next_amount, paused, last_month, relays_date, .. }: &Order,
+) -> String {
     let outlook = match (next, relays_date) {
         (None, _) => "it pays no more".into(),
         (Some(_), Some(date)) if !paused => format!(
@@ -187,7 +189,11 @@ fn order(Order { id, payee, amount, note, next, paused, last_month, relays_date,
             "paused, since it may have been stopped on another disk: run `harrow standing-order keep {id}` if it is still wanted"
         ),
         (Some(date), _) => format!(
-            "next on {date}{}",
+            "next on {date}{}{}",
+            next_amount
+                .filter(|it| it != amount)
+                .map(|it| format!(", still at {}", money::show(it)))
+                .unwrap_or_default(),
             last_month.as_ref().map(|it| format!(", until {it}")).unwrap_or_default()
         ),
     };

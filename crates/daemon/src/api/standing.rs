@@ -78,6 +78,8 @@ pub struct Order {
     pub last_month: Option<String>,
     /// The date of the next instalment. It has none once it has run its course.
     pub next: Option<String>,
+    /// Its sum. That is an earlier `amount`, until the first month of the new one.
+    pub next_amount: Option<u64>,
     /// The account has been restored or used elsewhere, so it pays nothing until the member keeps it.
     pub paused: bool,
     /// It is due by this date of the relays', which the handset's clock does not bear out. It waits until the two agree, or
@@ -210,6 +212,7 @@ fn describe(turn: &Turn<Handset>, own: MemberId, orders: &[StandingOrder], clock
             day: terms.day,
             last_month: terms.last_month.map(|it| Month(it).to_string()),
             next: order.next_month().map(|it| due_day(terms, Month(it), &almanac).to_string()),
+            next_amount: order.next_month().map(|it| order.sum_of(it).hundredths()),
             paused: order.is_paused(turn.node.tenancy(own), started_at(turn, own)),
             relays_date: relays_date(turn, clock).filter(|_| {
                 let is_due = by_relays(turn, terms, clock).is_some_and(|it| !order.months_due(it).is_empty());
@@ -279,7 +282,9 @@ async fn set(caller: Caller, form: Result<Json<NewOrder>, JsonRejection>) -> Rep
             return Err(Problem::invalid(
                 "first_month: that month is over: pay it by hand, and begin with this one",
             ));
-        } else if order.next_month().is_none() {
+        } else if order.next_month().is_none()
+            || first_month.zip(order.terms.last_month).is_some_and(|(first, last)| last < first)
+        {
             return Err(Problem::invalid(
                 "last_month: nothing would be paid by then: give a later month, or stop the order",
             ));
@@ -289,9 +294,7 @@ async fn set(caller: Caller, form: Result<Json<NewOrder>, JsonRejection>) -> Rep
             )));
         }
         save(&turn, &order, true)?;
-        let essence =
-            |it: &StandingOrder| (it.terms.amount, it.terms.day, it.terms.last_month, it.next_month());
-        if old.is_some_and(|old| essence(&old) != essence(&order)) {
+        if old.is_some_and(|old| !order.pays_as(&old)) {
             turn.node.outdate_images(turn.now, payer);
         }
         let today = today(&turn, &order.terms, clock);
@@ -329,8 +332,8 @@ fn find(turn: &Turn<Handset>, id: u64, sees: impl Fn(MemberId) -> bool) -> Resul
         StatusCode::NOT_FOUND,
         format!("there is no standing order {id}: look under Pay, or run `harrow standing-order list`"),
     ))?;
-    let (terms, consent) = (order.terms.clone(), consent(turn, order.terms.payer));
-    Ok(order.renewed(terms, None, consent))
+    let consent = consent(turn, order.terms.payer);
+    Ok(order.kept(consent))
 }
 
 /// The member's word that an order is still wanted, and maybe on the date.
@@ -367,7 +370,7 @@ async fn stop(caller: Caller, id: Result<Path<u64>, PathRejection>) -> Reply<Ord
         save(&turn, &order, false)?;
         turn.node.outdate_images(turn.now, order.terms.payer);
         let described = describe(&turn, order.terms.payer, std::slice::from_ref(&order), clock).remove(0);
-        Ok(Json(Order { next: None, relays_date: None, ..described }))
+        Ok(Json(Order { next: None, next_amount: None, relays_date: None, ..described }))
     };
     caller.handle.ask(ask).await?
 }

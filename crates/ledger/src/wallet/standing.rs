@@ -53,6 +53,8 @@ pub struct StandingOrder {
     next_month: Month,
     watermark: Watermark,
     consent: Consent,
+    /// Terms that begin in a later month leave those before it at their own sums. Each is paid before its month, in order.
+    earlier_sums: Vec<(Month, Amount)>,
 }
 
 /// When the member last said that they want an order. It holds only until the account is next taken over.
@@ -159,22 +161,57 @@ impl StandingTerms {
 impl StandingOrder {
     /// Any earlier disk may have had an order like it, so its watermark is the account's first number.
     pub fn new(terms: StandingTerms, first_month: Month, consent: Consent) -> Self {
-        Self { terms, next_month: first_month, watermark: Watermark::default(), consent }
+        Self {
+            terms,
+            next_month: first_month,
+            watermark: Watermark::default(),
+            consent,
+            earlier_sums: Vec::new(),
+        }
     }
 
-    /// The member has given its terms afresh, and so still wants it.
+    /// The member has given its terms afresh, from the next month to be paid unless they name another.
     pub fn renewed(self, terms: StandingTerms, first_month: Option<Month>, consent: Consent) -> Self {
         assert_eq!(terms.id(), self.terms.id());
+        let first_month = first_month.unwrap_or(self.next_month);
         // The watermark says nothing of the months before `next_month`.
-        match first_month.unwrap_or(self.next_month) {
-            next_month if next_month < self.next_month => Self::new(terms, next_month, consent),
-            next_month => Self { terms, next_month, consent, ..self },
+        if first_month < self.next_month {
+            return Self::new(terms, first_month, consent);
         }
+        let mut earlier_sums = self.earlier_sums.clone();
+        earlier_sums.retain(|&(before, _)| before < first_month);
+        // No month is paid that the old terms had left out, so if they end before that, the new ones wait alone.
+        let old_end = self.terms.last_month.map_or(first_month, |last| first_month.min(last + 1));
+        earlier_sums.push((old_end, self.sum_of(old_end.saturating_sub(1))));
+        earlier_sums.push((first_month, Amount::ZERO));
+        earlier_sums.dedup_by_key(|it| it.0);
+        earlier_sums.retain(|&(before, _)| before > self.next_month);
+        Self { terms, consent, earlier_sums, ..self }
+    }
+
+    /// The member still wants it as it is.
+    pub fn kept(self, consent: Consent) -> Self {
+        Self { consent, ..self }
+    }
+
+    pub fn pays_as(&self, other: &Self) -> bool {
+        let plan = |it: &Self| {
+            (it.terms.amount, it.terms.day, it.terms.last_month, it.next_month, it.earlier_sums.clone())
+        };
+        plan(self) == plan(other)
+    }
+
+    /// Nothing, for a month between the end of its old terms and the start of its new ones.
+    pub fn sum_of(&self, month: Month) -> Amount {
+        self.earlier_sums.iter().find(|it| month < it.0).map_or(self.terms.amount, |it| it.1)
     }
 
     /// `None` once it has run its course.
     pub fn next_month(&self) -> Option<Month> {
-        Some(self.next_month).filter(|&next| self.terms.last_month.is_none_or(|last| next <= last))
+        let unpaid = self.earlier_sums.iter().filter(|it| it.1 == Amount::ZERO && self.next_month < it.0);
+        let next = unpaid.map(|it| it.0).find(|_| self.sum_of(self.next_month) == Amount::ZERO);
+        Some(next.unwrap_or(self.next_month))
+            .filter(|&next| self.terms.last_month.is_none_or(|last| next <= last))
     }
 
     /// Brings the consent up to date, in a run that began at `started_at`.
@@ -217,15 +254,21 @@ impl StandingOrder {
         if self.next_month > today.month {
             self.watermark = spending.head;
         }
-        let StandingTerms { payer, payee, amount, ref note, .. } = self.terms;
+        let StandingTerms { payer, payee, ref note, .. } = self.terms;
         let instalment = |month| Instalment {
             month,
             request: self.terms.request(month),
-            purchase: Purchase { payer, payee, amount, note: note.clone(), paid_for: PaidFor::Anything },
+            purchase: Purchase {
+                payer,
+                payee,
+                amount: self.sum_of(month),
+                note: note.clone(),
+                paid_for: PaidFor::Anything,
+            },
             // A month that was missed may well have been settled by hand.
             is_doubtful: may_be_paid || month < today.month,
         };
-        months.map(instalment).collect()
+        months.map(instalment).filter(|it| it.purchase.amount != Amount::ZERO).collect()
     }
 
     fn is_accounted_for(&self, Spending { head, listed }: &Spending) -> bool {

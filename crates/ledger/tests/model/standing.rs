@@ -216,3 +216,26 @@ fn readings_that_differ_give_no_date() {
         assert!(Today::agreed(due, other).is_none() && Today::agreed(other, due).is_none());
     }
 }
+
+#[test]
+fn terms_that_begin_in_a_later_month_leave_the_months_before_as_they_were() {
+    let paid_after = |last_month, changes: &[(u64, Option<Month>)]| {
+        let mut life = Life::default();
+        life.set_terms(0);
+        let (mut order, consent) = (life.order.unwrap(), Consent::In(Tenure::default()));
+        order.terms.last_month = last_month;
+        for &(sum, first_month) in changes {
+            let terms =
+                StandingTerms { amount: sum.try_into().unwrap(), last_month: None, ..order.terms.clone() };
+            order = order.renewed(terms, first_month, consent).kept(consent);
+        }
+        let nothing = || Spending { head: Watermark::default(), listed: Vec::new() };
+        let due = (0..5).flat_map(|month| order.fall_due(agreed(month, true), Tenure::default(), nothing));
+        Vec::from_iter(due.map(|it| it.purchase.amount.hundredths()))
+    };
+    assert_eq!(paid_after(None, &[(60, Some(2))]), [50, 50, 60, 60, 60]);
+    assert_eq!(paid_after(None, &[(60, Some(2)), (70, Some(4))]), [50, 50, 60, 60, 70]);
+    assert_eq!(paid_after(None, &[(60, Some(3)), (70, Some(1))]), [50, 70, 70, 70, 70]);
+    assert_eq!(paid_after(None, &[(60, Some(3)), (70, None)]), [70; 5]);
+    assert_eq!(paid_after(Some(0), &[(60, Some(3))]), [50, 60, 60]);
+}

@@ -12,7 +12,7 @@ import { me, stateBadge } from "./me.js";
 /**
  * @typedef {{ month: string, payment: { id: number, amount: number, state: string, waiting: string | null } }} Instalment
  * @typedef {{ id: number, payee: string, amount: number, note: string, day: number | null, last_month: string | null,
- *   next: string | null, paused: boolean, relays_date: string | null, instalments: Instalment[] }} Order
+ *   next: string | null, next_amount: number | null, paused: boolean, relays_date: string | null, instalments: Instalment[] }} Order
  */
 
 const FRAME = { back: link("standing"), tab: "pay" };
@@ -31,7 +31,7 @@ const instalmentRow = ({ month, payment: { id, amount, state, waiting } }) =>
     stateBadge(waiting === "confirmation" ? "held" : state)));
 
 /** @param {Order} order */
-function card({ id, payee, amount, note, last_month, next, paused, relays_date, instalments }) {
+function card({ id, payee, amount, note, last_month, next, next_amount, paused, relays_date, instalments }) {
   const tell = (/** @type {string} */ word) => () => post(`/v1/standing-orders/${id}/${word}`).then(wake);
   return h("section.card", { "aria-label": `${payee} ${note}` },
     h("p.spread", {}, h("strong", {}, theirs(payee), note && [" · ", theirs(note)]), h("span.sum", {}, money(amount))),
@@ -39,6 +39,7 @@ function card({ id, payee, amount, note, last_month, next, paused, relays_date, 
       : relays_date ? [h("p.note.waiting", {}, t`The relays say that today is ${dayName(relays_date)}, and this handset’s clock does not. It waits until they agree.`),
         action(t`The relays are right: pay it`, tell(`keep?date=${relays_date}`))]
       : h("small", {}, !next ? t`It has made its last payment.` : last_month ? t`Next on ${dayName(next)}, until ${monthName(last_month)}.` : t`Next on ${dayName(next)}.`),
+    next_amount !== null && next_amount !== amount && h("small", {}, t`That month is still ${money(next_amount)}.`),
     instalments.length > 0 && h("ul.rows", {}, instalments.slice(0, INSTALMENTS_SHOWN).map(instalmentRow)),
     h("div.pair", {}, h("a.button.plain", { href: link("order", { id }) }, t`Change`), action(next ? t`Stop it` : t`Remove it`, tell("stop"), ".danger")));
 }

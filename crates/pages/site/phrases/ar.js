@@ -466,6 +466,7 @@ export default {
   "The present steward’s key will sign nothing more, and only you can hand the stewardship back.": "لن يوقّع مفتاح المشرف الحالي شيئًا بعد الآن، ولن يستطيع أحد غيرك إعادة الإشراف.",
   "The radio is not answering, so nothing can be sent or received. Check that it is plugged in. If it is, the handset’s log says what else to check.": "اللاسلكي لا يستجيب، فلا يمكن إرسال شيء أو استقباله. تأكد من أنه موصول. فإن كان موصولًا فسجلّ أحداث الجهاز يبيّن ما ينبغي فحصه.",
   "The radio is not answering. Check that it is plugged in. If it is, the handset’s log says what else to check.": "اللاسلكي لا يستجيب. تأكد من أنه موصول. فإن كان موصولًا فسجلّ أحداث الجهاز يبيّن ما ينبغي فحصه.",
+  "That month is still {0}.": "ذلك الشهر ما زال {0}.",
   "The relays are right: pay it": "المرحّلات على صواب: ادفع",
   "The relays say that today is {0}, and this handset’s clock does not. It waits until they agree.": "تقول المرحّلات إن اليوم هو {0}، وساعة هذا الجهاز لا توافقها. سينتظر حتى تتفقا.",
   "The relays have a queue: they are busy, or cannot reach some of the others. So your witnesses cannot be called one by one just now.": "لدى المرحّلات طابور: هي مشغولة أو لا تصل إلى بعضها. فلا يمكن مناداة شهودك واحدًا واحدًا الآن.",

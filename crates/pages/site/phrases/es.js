@@ -466,6 +466,7 @@ export default {
   "The present steward’s key will sign nothing more, and only you can hand the stewardship back.": "La clave de administración actual no firmará nada más, y solo tú podrás devolver el cargo.",
   "The radio is not answering, so nothing can be sent or received. Check that it is plugged in. If it is, the handset’s log says what else to check.": "La radio no responde, así que no se puede enviar ni recibir nada. Comprueba que está enchufada. Si lo está, el diario del aparato dice qué más comprobar.",
   "The radio is not answering. Check that it is plugged in. If it is, the handset’s log says what else to check.": "La radio no responde. Comprueba que está enchufada. Si lo está, el diario del aparato dice qué más comprobar.",
+  "That month is still {0}.": "Ese mes aún son {0}.",
   "The relays are right: pay it": "Los repetidores tienen razón: pagar",
   "The relays say that today is {0}, and this handset’s clock does not. It waits until they agree.": "Los repetidores dicen que hoy es {0}, y el reloj de este aparato no. Espera a que coincidan.",
   "The relays have a queue: they are busy, or cannot reach some of the others. So your witnesses cannot be called one by one just now.": "Los repetidores tienen cola: están ocupados o no llegan a algunos de los demás. Por eso ahora no se puede llamar a tus testigos uno a uno.",

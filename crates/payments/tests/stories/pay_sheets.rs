@@ -11,12 +11,12 @@ fn a_sheet_that_a_guests_payment_has_left_uncovered_is_held_whole_and_one_that_i
         let mut exchange = Exchange::in_use();
         let funds = exchange.balance(ANN) + i128::from(charter().credit_limit(ANN));
         let share = |percent| u64::try_from(funds * percent / 100).unwrap();
-        let (holder, before) = (exchange.set_aside(ANN), exchange.balance(CAT));
+        let (holder, before) = (exchange.pause(handset(ANN)), exchange.balance(CAT));
         exchange.switch_on(GUEST);
         exchange.key_in(GUEST, purchase(ANN, BEN, share(percent_spent), PaidFor::Anything)).unwrap();
-        exchange.settle();
+        exchange.wait_s(600);
         exchange.switch_off(GUEST);
-        exchange.bring_back(holder);
+        exchange.resume(holder);
         let lines = [1, 2, 3].map(|line| RequestId(line << 40));
         exchange.with_wallet(ANN, |wallet, turn| {
             for id in lines {

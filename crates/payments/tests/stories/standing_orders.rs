@@ -23,9 +23,7 @@ fn due_in(month: Month) -> Today {
 
 fn wanted(exchange: &mut Exchange, order: StandingOrder) -> StandingOrder {
     let wallet = exchange.wallet(ANN);
-    let (terms, consent) =
-        (order.terms.clone(), Consent::now(wallet.tenancy(ANN), wallet.run(ANN).unwrap().started_at));
-    order.renewed(terms, None, consent)
+    order.kept(Consent::now(wallet.tenancy(ANN), wallet.run(ANN).unwrap().started_at))
 }
 
 /// The order as it then stands.
