@@ -1,6 +1,7 @@
 //! A node's disk is a map from keys to values. A machine reads it once, at its start, and from then
 //! on only says what to change.
 
+pub mod fates;
 mod map;
 mod shelf;
 
@@ -11,6 +12,7 @@ use core::marker::PhantomData;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::fates::Fate;
 pub use self::map::Disk;
 pub use self::shelf::Shelf;
 
@@ -54,8 +56,7 @@ impl Writes {
     }
 }
 
-/// The rows whose key starts with one byte. The witness has those up to 0x1f, the wallet 0x20 to 0x2f and 0x40 to 0x4f,
-/// the post 0x30 to 0x3f, the node 0x50 to 0x5f, its driver 0x60 to 0x6f and the steward 0x70 to 0x7f.
+/// The rows whose key starts with one byte. [`fates`] lists them all.
 pub struct Table<K, V> {
     pub prefix: u8,
     row: PhantomData<fn(K, V)>,
@@ -63,6 +64,7 @@ pub struct Table<K, V> {
 
 impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Table<K, V> {
     pub const fn new(prefix: u8) -> Self {
+        assert!(Fate::of(prefix).is_some(), "state this table's fate in crates/base/src/disk/fates.rs");
         Self { prefix, row: PhantomData }
     }
 

@@ -26,7 +26,6 @@ pub use self::gossip::Air;
 use self::gossip::Gossip;
 pub use self::line::{BODY_BYTES_MAX, Kind, Line, Slot, Topic};
 use self::store::Store;
-pub use self::store::TABLE;
 use self::wire::{Frame, Item};
 
 /// Handsets whose dates differ by more cannot hear each other.

@@ -13,8 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::Turn;
 use crate::line::{Line, Slot, Topic};
 
-pub const TABLE: u8 = 0xa0;
-const LINES: Table<Slot, Row> = Table::new(TABLE);
+const LINES: Table<Slot, Row> = Table::new(0xa0);
 
 /// The village's come first.
 pub const VILLAGE_BUCKETS: usize = 8;

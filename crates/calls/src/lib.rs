@@ -37,7 +37,6 @@ const ANSWER_WAIT: Duration = Duration::from_secs(300);
 /// A recording of a call draws no more replies than one in so long.
 const REPLY_GAP: Duration = Duration::from_secs(20);
 
-pub const TABLES: [u8; 2] = [CALLS.prefix, WARDENS.prefix];
 const CALLS: Table<(MemberId, u64), Call> = Table::new(0xa1);
 const WARDENS: Table<MemberId, Vec<MemberId>> = Table::new(0xa2);
 

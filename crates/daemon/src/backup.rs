@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chacha20poly1305::aead::AeadInOut;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
-use harrow_base::disk::{Damaged, Disk, try_retain};
+use harrow_base::disk::fates::Backup;
+use harrow_base::disk::{Damaged, Disk, Fate, try_retain};
 use harrow_charter::MemberId;
-use harrow_node::rows;
+use harrow_node::rows::Sieve;
 use serde::Deserialize;
 
-use crate::desk_files::DeskFiles;
 use crate::folder::{Folder, entropy};
 use crate::format::{self, FORMAT, FormatError};
 
@@ -113,7 +113,7 @@ impl Sealer {
                 is_picked = true;
             }
         }
-        if !is_picked {
+        if !is_picked && Fate::of_row(key).backup != Backup::Never {
             self.rest.add(key, value);
         }
         Ok(())
@@ -139,19 +139,6 @@ pub fn seal(disk: &Disk, exchange: [u8; 16], seeds: &BTreeMap<MemberId, Seed>) -
     let mut sealer = Sealer::new(seeds);
     disk.iter().try_for_each(|(key, value)| sealer.add(key, value))?;
     Ok(sealer.finish(exchange))
-}
-
-/// Picks what only one member's seed opens.
-struct Sieve(MemberId, rows::Sieve);
-
-impl Sieve {
-    fn new(member: MemberId) -> Self {
-        Self(member, rows::Sieve::new(member))
-    }
-
-    fn picks(&mut self, key: &[u8], value: &[u8]) -> Result<bool, Damaged> {
-        Ok(DeskFiles::are_of(self.0, key, value)? || self.1.picks(key, value)?)
-    }
 }
 
 /// Rows as `postcard` lays out a [`Disk`], but for their count, which goes in front.
@@ -233,9 +220,10 @@ fn open_parts(
         let mut each = seeds.iter().flat_map(|(&member, own)| own.iter().map(move |&seed| (member, seed)));
         each.find_map(|(member, seed)| Some((member, seed, open_part(part, &cipher(&exchange, [&seed]))?)))
     };
-    let (mut makers, mut rows) = (Makers::new(), Disk::new());
+    let (mut makers, mut rows, mut common) = (Makers::new(), Disk::new(), Disk::new());
     for (member, seed, part) in parts.members.iter_mut().filter_map(open) {
         makers.insert(member, seed);
+        common.extend(part.iter().filter(|(key, _)| Fate::of_row(key).backup == Backup::Everyone));
         // The member can rewrite their part alone, and leave the others as they were.
         let (mut part, mut sieve) = (upgrade(part, format)?, Sieve::new(member));
         try_retain(&mut part, |key, value| sieve.picks(key, value)).map_err(|_| BackupError::NotOurs)?;
@@ -248,7 +236,10 @@ fn open_parts(
     if makers.is_empty() || !is_whole && households(seeds).iter().filter(could_be_all).any(opens_rest) {
         return Err(BackupError::NotOurs);
     } else if is_whole {
-        let rest = open_part(parts.rest, &cipher(&exchange, makers.values())).ok_or(BackupError::NotOurs)?;
+        let mut rest =
+            open_part(parts.rest, &cipher(&exchange, makers.values())).ok_or(BackupError::NotOurs)?;
+        // A migration reads the amendments beside the rest, and may move some of them there.
+        rest.fill_from(common);
         rows.extend(upgrade(rest, format)?);
     }
     Ok(Opened { rows, makers: makers.into_keys().collect(), is_whole, names_exchange: true })

@@ -88,11 +88,6 @@ impl DeskFiles {
         FILES.load(&rows.take_table(FILES.prefix))
     }
 
-    /// Whether this row holds that member's.
-    pub fn are_of(member: MemberId, key: &[u8], value: &[u8]) -> Result<bool, Damaged> {
-        Ok(FILES.read(key, value)?.is_some_and(|(owner, _)| owner == member))
-    }
-
     pub fn put(&self, rows: &mut Disk, member: MemberId) {
         FILES.insert(rows, &member, self);
     }

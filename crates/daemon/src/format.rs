@@ -10,7 +10,8 @@ mod to_15;
 mod to_16;
 
 pub use harrow_base::disk::Rewrite;
-use harrow_base::disk::{Damaged, Disk, Shelf};
+use harrow_base::disk::fates::Migration;
+use harrow_base::disk::{Damaged, Disk, Fate, Shelf};
 use harrow_node::to_17;
 
 /// The migration from one released format to the next.
@@ -78,5 +79,8 @@ pub fn upgrade(mut rows: Disk, from: u32, steps: &[Step]) -> Result<Disk, Format
     }
     let mut left = steps.iter().filter(|step| step.from >= from).flat_map(|step| step.rewrites);
     left.try_for_each(|rewrite| rewrite(&mut rows)).map_err(FormatError::Damaged)?;
+    if from < FORMAT && latest(steps) >= FORMAT {
+        rows.retain(|key, _| Fate::of_row(key).migration == Migration::Carried);
+    }
     Ok(rows)
 }

@@ -4,18 +4,21 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use harrow_base::disk::fates::Loss;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::Amendment;
 use harrow_charter::{Charter, MemberId};
 use harrow_node::rows::Placed;
 use harrow_node::{Atlas, Handset, Owner, latest_charter, rows};
+use harrow_steward::desk::QUEUE;
 
 use crate::api::Problem;
 use crate::backup::{BackupError, Opened};
 use crate::desk_files::DeskFiles;
-use crate::{Folder, Store, StoreError, run};
+use crate::{Folder, Store, StoreError, losses, run};
 
 const NOT_WHOLE: &str = "Part of the backup is sealed for others who shared the handset, and was left out. \
     Restore it again once they have all entered their recovery words.";
@@ -33,8 +36,8 @@ pub struct Restored {
     pub shelves: Vec<u64>,
 }
 
-/// These rows with those of the backup, for a handset that holds these seeds. A backup speaks only for its
-/// makers, and for whoever `is_present` by their PIN or their words.
+/// These rows with those of the backup, for a handset that holds these seeds. A backup speaks only for whoever
+/// `is_present` by their PIN or their words: a housemate may not want it, having deleted a text since.
 pub fn restore(
     mut rows: Disk,
     backup: Opened,
@@ -54,7 +57,7 @@ pub fn restore(
             return Err(BackupError::Foreign);
         }
     }
-    let Opened { rows: mut backed_up, mut makers, is_whole, names_exchange } = backup;
+    let Opened { rows: mut backed_up, makers, is_whole, names_exchange } = backup;
     let latest = latest_charter(charter, &Pairings, [&backed_up]);
     let latest = latest.as_ref().unwrap_or(charter);
     let &any = seeds.keys().next().ok_or(BackupError::NotOurs)?;
@@ -64,20 +67,24 @@ pub fn restore(
     let desks = DeskFiles::take(&mut backed_up).map_err(|_| BackupError::NotOurs)?;
     let is_vouched = |own| makers.contains(&own) && household.contains(&own) && latest.has_held_desk(own);
     let (desk, unvouched): (BTreeMap<_, _>, _) = desks.into_iter().partition(|&(own, _)| is_vouched(own));
-    makers.extend(household.iter().filter(|&&own| is_present(own)));
-    let absent = rows::keep_vouched(&mut backed_up, &makers, holder, latest, &Pairings);
+    let speaks = makers.iter().chain(household).copied().filter(|&own| is_present(own)).collect();
+    let absent = rows::keep_vouched(&mut backed_up, &speaks, holder, latest, &Pairings);
     let absent = absent.map_err(|_| BackupError::NotOurs)?;
 
+    let waited = QUEUE.load::<Vec<_>>(&backed_up).map_err(|_| BackupError::NotOurs)?;
     let placed = rows::add_backup(&mut rows, backed_up, names_exchange).map_err(|_| BackupError::NotOurs)?;
-    try_out(&rows).ok_or(BackupError::Unplaced)?;
+    let trial = try_out(&rows).ok_or(BackupError::Unplaced)?;
+    let waits = Vec::from_iter(QUEUE.rows(&rows).flatten());
+    let is_kept = |it: &(u32, Amendment)| waits.contains(it) || trial.charter().amendments().contains(&it.1);
     let reasons = [
         (!is_whole, NOT_WHOLE),
         (!names_exchange, NAMES_NO_EXCHANGE),
         (!unvouched.is_empty(), UNVOUCHED_DESK),
+        (!waited.iter().all(is_kept), losses::sentence(Loss::WaitingChanges)),
     ];
     let reasons = reasons.into_iter().filter(|&(is_so, _)| is_so).map(|(_, words)| words.to_owned());
     let shelved = placed.iter().filter(|(_, placed)| matches!(placed, Placed::Shelved(Some(_))));
-    let absent = household.iter().filter(|own| absent.contains(own)).map(|&own| did_not_seal(own, latest));
+    let absent = household.iter().filter(|own| absent.contains(own)).map(|&own| is_absent(own, latest));
     let reasons =
         Vec::from_iter(reasons.chain(shelved.map(|&(own, _)| is_shelved(own, latest))).chain(absent));
     let left_out = Some(reasons.join(" ")).filter(|words| !words.is_empty());
@@ -88,18 +95,19 @@ pub fn restore(
 fn is_shelved(member: MemberId, charter: &Charter) -> String {
     format!(
         "The backup's payments, sales and days of {} are on the shelf, apart from this handset's own: see them under More, \
-         or with `harrow shelf`. A payment that was waiting in it is made only if you ask for that there.",
+         or with `harrow shelf`. A payment that was waiting in it is made only if you ask for that there. \
+         Its open bills are in the live lists, and so are its standing orders, which are paused until you keep them.",
         charter.member(member).name
     )
 }
 
-fn did_not_seal(member: MemberId, charter: &Charter) -> String {
+fn is_absent(member: MemberId, charter: &Charter) -> String {
     let name = charter.member(member).name;
     if charter.has_left(member) {
-        format!("{name} had left and did not seal the backup, so their own texts and payments were left out.")
+        format!("{name} has left, so their own texts and payments were left out of the restore.")
     } else {
         format!(
-            "The backup has texts, payments or audits of {name}, who did not seal it. Those were left out: have {name} restore it."
+            "The backup has texts, payments or audits of {name}. Those were left out: have {name} restore it."
         )
     }
 }

@@ -1,14 +1,14 @@
 //! A handset's rows while it is not running: what can be kept of a damaged disk, and what a backup adds to a disk.
 //!
-//! A handset is safe on any disk that it once had, since it cannot tell an old one from the latest. It is not safe
-//! on a mixture. So the rows that rest on each other form a unit, which is taken whole from one disk or not at all.
+//! [`Fate`] says what becomes of each table.
 
 mod wallets;
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Shelf, try_retain};
+use harrow_base::disk::fates::{Backup, Loss, Restore, Salvage, Unit};
+use harrow_base::disk::{Damaged, Disk, Fate, try_retain};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::wallet::crossing::next_number;
@@ -18,69 +18,43 @@ pub use harrow_payments::wallet::restoring::Placed;
 use harrow_post::rows as post;
 
 use self::wallets::Owners;
-use crate::{continuity, latest_charter, mark_as_restored};
+use crate::{latest_charter, mark_as_restored};
 
 /// The table of `steward/src/gossip.rs`.
 pub const AMENDMENTS: u8 = 0x70;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Unit {
-    /// The wallet, and the till's sales.
-    Money,
-    /// Other disks' wallets and tills. Nothing is run on them, so each row stands alone.
-    Shelves,
-    /// What a desk has heard from the relays, and the changes that it has yet to get decided.
-    Desk,
-    /// A desk's audits, and its members' last trades. Each row stands alone.
-    Audits,
-    /// A desk's notices, and the relays that have yet to note them.
-    Issued,
-    /// They have rules of their own.
-    Texts,
-    /// The steward's notices and the log of amendments.
-    Signed,
-    /// The bulletin, urgent calls and wardens. Each row stands alone, and none is taken from a backup.
-    Neighbours,
-    /// What only this very disk's next run may use.
-    Run,
-}
-
-impl Unit {
-    fn of(table: u8) -> Self {
-        match table {
-            0x30..=0x3f => Self::Texts,
-            AMENDMENTS | 0x71 => Self::Signed,
-            _ if continuity::TABLES.contains(&table) => Self::Run,
-            _ if table == harrow_bulletin::TABLE || harrow_calls::TABLES.contains(&table) => Self::Neighbours,
-            0x72 | 0x7c => Self::Issued,
-            0x85 | 0x86 | 0x8d => Self::Audits,
-            _ if Shelf::TABLES.contains(&table) => Self::Shelves,
-            0x73.. => Self::Desk,
-            _ => Self::Money,
-        }
-    }
-
-    fn holds(self, key: &[u8]) -> bool {
-        key.first().is_some_and(|&table| Self::of(table) == self)
-    }
+/// The units of which some table may lack rows.
+fn broken_units(broken: &BTreeSet<u8>) -> BTreeSet<Unit> {
+    let unit = |&table| match Fate::of(table)?.salvage {
+        Salvage::Whole(unit) | Salvage::Mended(unit) => Some(unit),
+        Salvage::Rows | Salvage::Never => None,
+    };
+    broken.iter().filter_map(unit).collect()
 }
 
 /// Leaves the rows that a handset can start from. Each of the `broken` tables may lack some.
 pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -> Result<(), Damaged> {
-    let is_broken = |unit| broken.iter().any(|&table| Unit::of(table) == unit);
-    if is_broken(Unit::Money) {
-        let kept = wallet::salvage(disk.iter().filter(|(key, _)| Unit::Money.holds(key)).collect());
-        disk.retain(|key, _| !Unit::Money.holds(key));
-        disk.extend(kept.unwrap_or_default());
-    }
-    disk.retain(|key, _| !Unit::Run.holds(key));
-    for unit in [Unit::Desk, Unit::Issued].into_iter().filter(|&unit| is_broken(unit)) {
-        disk.retain(|key, _| !unit.holds(key));
-    }
-    if !is_latest || is_broken(Unit::Texts) {
+    let units = broken_units(broken);
+    let mended = units.contains(&Unit::Wallet).then(|| {
+        let wallets = disk.iter().filter(|(key, _)| Fate::of_row(key).is_wallets());
+        wallet::salvage(wallets.collect()).unwrap_or_default()
+    });
+    disk.retain(|key, _| match Fate::of_row(key).salvage {
+        Salvage::Whole(unit) | Salvage::Mended(unit @ Unit::Wallet) => !units.contains(&unit),
+        Salvage::Mended(_) | Salvage::Rows => true,
+        Salvage::Never => false,
+    });
+    disk.extend(mended.unwrap_or_default());
+    if !is_latest || units.contains(&Unit::Texts) {
         post::trim(disk)?;
     }
     mark_as_old(disk)
+}
+
+/// What a repair may have cost, given the tables that it `found` rows of, those that may lack some, and the rows that it `kept`.
+pub fn losses(found: &BTreeSet<u8>, broken: &BTreeSet<u8>, kept: &Disk) -> BTreeSet<Loss> {
+    let is_emptied = |&&table: &&u8| kept.iter_from(&[table]).next().is_none_or(|(key, _)| key[0] != table);
+    broken.iter().chain(found.iter().filter(is_emptied)).filter_map(|&table| Fate::of(table)?.loss).collect()
 }
 
 /// For a disk that has been repaired or copied. It may lack orders, as a backup does, but its member has not chosen it, so it
@@ -92,7 +66,7 @@ pub fn mark_as_old(disk: &mut Disk) -> Result<(), Damaged> {
     Ok(())
 }
 
-/// Picks the rows that a member can have without their housemates: their own texts, wallet and shelves, and what the
+/// Picks the rows that a member can have without their housemates: their own texts, wallet, wardens and shelves, and what the
 /// steward has signed. It must be shown a disk's rows in their order.
 pub struct Sieve(MemberId, post::Sieve, Owners);
 
@@ -102,8 +76,13 @@ impl Sieve {
     }
 
     pub fn picks(&mut self, key: &[u8], value: &[u8]) -> Result<bool, Damaged> {
-        // A row that cannot be read must not keep the rest out of a backup.
-        Ok(Unit::Signed.holds(key) || self.1.picks(key, value)? || self.2.of(key, value) == Ok(Some(self.0)))
+        Ok(match Fate::of_row(key).backup {
+            // A row that cannot be read must not keep the rest out of a backup.
+            Backup::Owner => self.2.of(key, value) == Ok(Some(self.0)),
+            Backup::Correspondent => self.1.picks(key, value)?,
+            Backup::Everyone => true,
+            Backup::Desk | Backup::Never => false,
+        })
     }
 }
 
@@ -131,20 +110,19 @@ pub fn keep_vouched(
     let (mut writers, others) = (&post::owners(backup)? - speaks, &payers(backup)? - speaks);
     let mut sieves = Vec::from_iter(speaks.iter().map(|&own| post::Sieve::new(own)));
     let mut owners = Owners::default();
-    try_retain(backup, |key, value| match key.first().map(|&table| Unit::of(table)) {
-        Some(Unit::Money | Unit::Shelves) => {
+    try_retain(backup, |key, value| match Fate::of_row(key) {
+        Fate { backup: Backup::Owner, .. } => {
             Ok(owners.of(key, value)?.is_some_and(|it| speaks.contains(&it)))
         }
-        Some(Unit::Desk) => Ok(speaks.contains(&holder)),
-        Some(Unit::Audits | Unit::Issued) => {
-            writers.extend(Some(holder).filter(|it| !speaks.contains(it)));
-            Ok(speaks.contains(&holder))
-        }
-        Some(Unit::Signed) => Ok(true),
-        Some(Unit::Texts) => {
+        Fate { backup: Backup::Correspondent, .. } => {
             sieves.iter_mut().try_fold(false, |is_kept, it| Ok(it.picks(key, value)? | is_kept))
         }
-        Some(Unit::Run | Unit::Neighbours) | None => Ok(false),
+        Fate { backup: Backup::Everyone, .. } => Ok(true),
+        Fate { backup: Backup::Desk, loss, .. } => {
+            writers.extend(loss.map(|_| holder).filter(|it| !speaks.contains(it)));
+            Ok(speaks.contains(&holder))
+        }
+        Fate { backup: Backup::Never, .. } => Ok(false),
     })?;
     harrow_steward::keep_genuine_notices(charter, backup, verifier)?;
     Ok(&writers | &others)
@@ -164,7 +142,7 @@ pub fn are_foreign(
 }
 
 /// Adds a backup to a disk, which may be empty, and says where each member's wallet has gone. One that `may_be_live` becomes
-/// so for each member who has keyed nothing in on the disk. Only what is signed crosses between the two.
+/// so for each member who has keyed nothing in on the disk.
 pub fn add_backup(
     disk: &mut Disk,
     mut backup: Disk,
@@ -182,17 +160,17 @@ pub fn add_backup(
         places.entry(*member).or_default().goes_live = false;
     }
     post::add_backup(disk, &backup, |member| places.get(&member).copied().unwrap_or_default())?;
-    let takes_desk = !disk.keys().any(|key| Unit::Desk.holds(key));
-    // The desk drops those changes unless they follow on from its log.
-    let is_queued = |key: &[u8]| key.first() == Some(&harrow_steward::desk::QUEUE.prefix);
-    let takes_queue = !disk.keys().any(is_queued);
+    let unit_of = |key| match Fate::of_row(key).restore {
+        Restore::Whole(unit) => Some(unit),
+        _ => None,
+    };
+    let own_units = BTreeSet::from_iter(disk.keys().filter_map(unit_of));
     harrow_steward::desk::add_records(disk, &backup)?;
     harrow_steward::drop_rivals(&mut backup, disk)?;
-    backup.retain(|key, _| {
-        Unit::Signed.holds(key)
-            || Unit::Shelves.holds(key)
-            || takes_desk && Unit::Desk.holds(key)
-            || takes_queue && is_queued(key)
+    backup.retain(|key, _| match Fate::of_row(key).restore {
+        Restore::Rows => true,
+        Restore::Whole(unit) => !own_units.contains(&unit),
+        Restore::Wallet(_) | Restore::Merged | Restore::Never => false,
     });
     disk.fill_from(backup);
     Ok(placed)

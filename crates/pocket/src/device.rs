@@ -23,7 +23,7 @@ use rand::{Rng, SeedableRng};
 
 pub use self::keys::Claim;
 pub use self::profile::{Applicant, Plea, Profile, ROWS_FORMAT};
-use self::profile::{FIRST_ROWS_FORMAT, LABEL, READ, TABLES};
+use self::profile::{FIRST_ROWS_FORMAT, LABEL, READ};
 use crate::store::{Health, Store, StoreError};
 use crate::{BadExchange, Board, Exchange, Flash, FlashError, View};
 
@@ -446,10 +446,8 @@ fn broken_off(mut rows: Disk) -> Disk {
 }
 
 /// What a handset can start from, of a flash that has lost rows of any table.
-fn salvage(mut rows: Disk, exchange: [u8; 16]) -> Disk {
-    let own = Vec::from(TABLES.map(|table| rows.take_table(table)));
+fn salvage(rows: Disk, exchange: [u8; 16]) -> Disk {
     let mut rows = Handset::salvage(rows, &(0..=u8::MAX).collect(), false);
-    rows.extend(own.into_iter().flatten());
     let mut writes = Writes::default();
     Profile { has_lost_rows: true, ..Profile::load(&rows).unwrap_or_default() }.put(exchange, &mut writes);
     writes.apply_to(&mut rows);

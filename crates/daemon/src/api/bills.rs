@@ -10,20 +10,19 @@ use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
 use harrow_base::RequestId;
-use harrow_base::disk::{Table, Writes};
+use harrow_base::disk::Writes;
 use harrow_charter::{Amount, MemberId};
 use harrow_member::requests::{Asked, Dealings, Standing};
+use harrow_node::pairing::BILLS;
 use harrow_node::{Handset, Text};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use super::backups::shelves;
 use super::forms::{self, NewSale, SaleForms, State};
 use super::till::{Listing, load_till};
 use super::{Caller, Household, Problem, Reply, sales};
 use crate::driver::Turn;
-
-/// The sales that are bills, by their sellers and ids.
-const BILLS: Table<(MemberId, RequestId), ()> = Table::new(0x5d);
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Bills {
@@ -114,10 +113,11 @@ async fn send(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
 }
 
 async fn list(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<Bills> {
-    let own = caller.own("member", listing?.member.as_deref())?;
+    let Query(Listing { member, shelf, .. }) = listing?;
+    let own = caller.own("member", member.as_deref())?;
     let ask =
         move |turn: Turn<Handset>| Ok(Json(Bills { sent: sent(&turn, own)?, to_pay: to_pay(&turn, own) }));
-    caller.handle.ask(ask).await?
+    shelves::ask(&caller, own, shelf, ask).await
 }
 
 fn sent(turn: &Turn<Handset>, own: MemberId) -> Result<Vec<forms::Sale>, Problem> {

@@ -175,14 +175,22 @@ async fn backups_of_a_till_and_a_household_from_each_release_restore_whole() {
         let is_wanted = |path: &str| {
             !(["feed", "account"].contains(&path) || exchange.is_read_only && path == "payments")
         };
-        for (name, member) in [("bob", "bob"), ("farm", "eve")] {
+        for name in ["bob", "farm"] {
             let folder = exchange.folder(name);
             let file = fs::read(folder.path().join("backup.harrow")).unwrap();
             fs::remove_file(folder.database()).unwrap();
             let handset = start(folder, run_handset).await;
-            let answer: Value =
-                exchange.unlock(&handset, member).await.upload("/v1/backup", file).await.unwrap();
-            assert_eq!(answer["loss"].is_string(), exchange.is_read_only, "{answer}");
+            let members = Vec::from_iter(exchange.shown["handsets"][name].as_object().unwrap().keys());
+            for member in &members {
+                let answer: Value =
+                    exchange.unlock(&handset, member).await.upload("/v1/backup", file.clone()).await.unwrap();
+                // Each is told that the other has a part of it to restore.
+                assert_eq!(
+                    answer["loss"].is_string(),
+                    exchange.is_read_only || members.len() > 1,
+                    "{answer}"
+                );
+            }
             losses.extend(exchange.losses(name, &handset, is_wanted).await);
         }
     }

@@ -8,6 +8,7 @@ mod dates;
 mod deadline;
 mod doors;
 mod exchanges;
+mod fates;
 mod forged_backups;
 mod late_arrivals;
 mod marks;

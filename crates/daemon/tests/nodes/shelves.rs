@@ -52,7 +52,8 @@ async fn a_backup_is_shelved_for_the_member_who_has_keyed_something_in_and_live_
         let name = shown.as_object().unwrap().keys().find(|name| *name != "eve").unwrap();
         let (eve, housemate) = (exchange.unlock(&farm, "eve").await, exchange.unlock(&farm, name).await);
         eve.post::<Value>(path, &request).await.unwrap();
-        let answer: Value = eve.upload("/v1/backup", file).await.unwrap();
+        let answer: Value = eve.upload("/v1/backup", file.clone()).await.unwrap();
+        housemate.upload::<Value>("/v1/backup", file).await.unwrap();
         assert!(answer["loss"].as_str().unwrap().contains("of eve are on the shelf"), "{answer}");
 
         let shelved = format!("/v1/statement?shelf={}", answer["shelves"][0]);

@@ -3,17 +3,13 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, try_retain};
+use harrow_base::disk::fates::Backup;
+use harrow_base::disk::{Damaged, Disk, Fate, try_retain};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::restoring::TABLES_BY_REQUEST;
 use harrow_payments::wallet::restoring::{self as wallet, Placed};
 
-use super::Unit;
-
-/// An upgrade gives every disk one row of a witness's, in a table before this.
-const FIRST_WALLET_TABLE: u8 = 0x20;
-
-/// Tells whose each row of a wallet or a shelf is. It must be shown a disk's rows in their order.
+/// Tells whose each row is that a backup keeps for its [owner](Backup::Owner). It must be shown a disk's rows in their order.
 #[derive(Default)]
 pub(super) struct Owners {
     /// The payer of each request so far, by its id's bytes.
@@ -23,8 +19,7 @@ pub(super) struct Owners {
 impl Owners {
     /// `None` for any other row.
     pub fn of(&mut self, key: &[u8], value: &[u8]) -> Result<Option<MemberId>, Damaged> {
-        let is_wallets = Unit::Money.holds(key) && key[0] >= FIRST_WALLET_TABLE;
-        if !is_wallets && !Unit::Shelves.holds(key) {
+        if Fate::of_row(key).backup != Backup::Owner {
             return Ok(None);
         } else if TABLES_BY_REQUEST[1..].contains(&key[0]) {
             return Ok(self.requests.get(&key[1..]).copied());
@@ -41,7 +36,7 @@ impl Owners {
 fn take(disk: &mut Disk, is_wanted: impl Fn(MemberId) -> bool) -> Result<BTreeMap<MemberId, Disk>, Damaged> {
     let (mut owners, mut wallets) = (Owners::default(), BTreeMap::<_, Disk>::new());
     try_retain(disk, |key, value| {
-        let owner = owners.of(key, value)?.filter(|&it| Unit::Money.holds(key) && is_wanted(it));
+        let owner = owners.of(key, value)?.filter(|&it| Fate::of_row(key).is_wallets() && is_wanted(it));
         owner.into_iter().for_each(|owner| wallets.entry(owner).or_default().insert(key, value));
         Ok(owner.is_none())
     })?;

@@ -23,6 +23,8 @@ use crate::rules::Seq;
 
 pub const TABLE: u8 = 0x60;
 pub const SALES: Table<RequestId, Sale> = Table::new(TABLE);
+/// The sales that are bills, by their sellers and ids.
+pub const BILLS: Table<(MemberId, RequestId), ()> = Table::new(0x5d);
 
 /// After this an unpaid sale leaves the list of those that are waiting.
 const LAPSE: Duration = Duration::from_secs(12 * 3600);

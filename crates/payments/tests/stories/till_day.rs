@@ -3,6 +3,7 @@
 mod backups;
 mod books;
 mod cursors;
+mod open_sales;
 mod recovered;
 mod shelves;
 

@@ -18,7 +18,6 @@ pub const LABEL: Table<(), (u32, [u8; 16])> = Table::new(0xf0);
 const PROFILE: Table<(), Profile> = Table::new(0xf1);
 /// For a member and a sender, the number of the first text that is unread.
 pub const READ: Table<(MemberId, MemberId), u64> = Table::new(0xf2);
-pub const TABLES: [u8; 3] = [LABEL.prefix, PROFILE.prefix, READ.prefix];
 
 /// It guards the keypad and not the flash, where the key lies beside it. So its hash need not be dear.
 pub type Pin = harrow_member::pin::Pin<64>;

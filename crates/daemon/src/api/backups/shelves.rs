@@ -15,7 +15,7 @@ use harrow_base::RequestId;
 use harrow_base::disk::{Disk, Shelf};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::crossing::Shelved;
-use harrow_node::{Handset, PayError, Payment, Purchase, pairing};
+use harrow_node::{Handset, PayError, Payment, Purchase};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -28,9 +28,6 @@ use crate::driver::Turn;
 use crate::restore::{knows_everyone, trial_at};
 use crate::traffic::Traffic;
 use crate::{Lag, Store, StoreError};
-
-/// The tables that a listing reads from the database, and not from the machine.
-const LISTED_TABLES: [u8; 3] = [pairing::TABLE, pairing::CURSORS.prefix, pairing::OLD_CURSORS.prefix];
 
 /// What one shelf holds.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -180,10 +177,9 @@ pub(in crate::api) async fn ask<T: Send + 'static>(
             .ok()
             .filter(knows_everyone)
             .ok_or_else(unreadable)?;
-        let listed = rows.iter().filter(|(key, _)| key.first().is_some_and(|it| LISTED_TABLES.contains(it)));
         question(Turn {
             node: &mut node,
-            store: &Store::holding(&listed.collect())?,
+            store: &Store::holding(&rows)?,
             folder: &folder,
             now,
             is_radio_answering: false,

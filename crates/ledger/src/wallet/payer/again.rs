@@ -48,15 +48,16 @@ impl Payer {
         self.is_holder() && !self.is_taking_over() && !self.doubts_disk() && self.account.next >= shelved.from
     }
 
-    /// Keys it in as `request`. It is held if the member may have made it again by hand.
+    /// Keys it in as `request`. It is held if the member may have made it again, with whatever sum: if they have paid the same
+    /// payee since, or are about to.
     pub fn key_in_shelved(&mut self, cx: &mut Context, request: RequestId, shelved: Shelved) {
         assert!(self.has_passed(&shelved), "an order for it may yet be certified elsewhere");
         let Shelved { keyed, from, epoch } = shelved;
-        let (payment, until) = (keyed.purchase.payment(), self.account.next.max(keyed.bound_until()));
-        let is_alike = |it: &Keyed| it.purchase.payment() == payment && (it.is_open() || it.is_paid());
+        let (payee, until) = (keyed.purchase.payee, self.account.next.max(keyed.bound_until()));
+        let is_alike = |it: &Keyed| it.purchase.payee == payee && (it.is_open() || it.is_paid());
         let is_doubtful = keyed.stage == Stage::Held
             || self.payments.oldest_first().into_iter().any(|(_, it)| is_alike(it))
-            || self.past.orders().any(|(it, _)| it.seq >= from && it.payment() == Some(payment))
+            || self.past.orders().any(|(it, _)| it.seq >= from && it.pays(payee))
             || self.past.unlisted_span().is_some_and(|(_, end)| end > from);
         self.take(cx, request, keyed.purchase, keyed.mark, keyed.binding);
         if from < self.account.next {

@@ -1,16 +1,19 @@
-//! A wallet's rows while it is not running. No two wallets are ever merged: one is live, and only certificates cross to it.
+//! A wallet's rows while it is not running. No two wallets are ever merged: one is live, and the other gives it only its
+//! certificates, its unpaid sales and its standing orders.
 //!
 //! A handset cannot tell that its disk is old, unless whoever puts a backup back says so.
 
 use alloc::collections::BTreeMap;
 
-use harrow_base::disk::{Damaged, Disk, Shelf, Table, Writes};
+use harrow_base::disk::fates::{Restore, Salvage, Shelving, Unit};
+use harrow_base::disk::{Damaged, Disk, Fate, Shelf, Table, Writes};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::crossing::{self, TAKINGS_TABLE};
-use harrow_ledger::wallet::standing::STANDING_ORDERS;
+use harrow_ledger::wallet::standing::{STANDING_ORDERS, pause_all};
 use harrow_ledger::wallet::{Payer, restoring};
 
 use super::day::restoring::{self as days, Later};
+use super::open_sales;
 use crate::wallet::links::LINKS;
 use crate::wallet::pairing::SALES;
 use crate::wallet::suspicion::Suspicion;
@@ -40,7 +43,8 @@ impl Placed {
     }
 }
 
-/// Marks a backup that is being restored, so that its accounts read before they write and its tills are in doubt.
+/// Marks a backup that is being restored, so that its accounts read before they write, its tills are in doubt and its
+/// standing orders are paused.
 pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     let mut writes = Writes::default();
     for member in restoring::mark_accounts(disk, &mut writes)? {
@@ -48,23 +52,25 @@ pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     }
     days::begin_again(disk, &mut writes)?;
     writes.apply_to(disk);
+    pause_all(disk);
     Ok(())
 }
 
 /// The member to whom a row of the wallet's or the till's belongs. But for requests and sales, every key begins with its
-/// owner, so a table that is added later needs no mention here.
+/// owner.
 pub fn owner_of(key: &[u8], value: &[u8]) -> Result<MemberId, Damaged> {
     if let Some(owner) = crossing::owner_of(key, value)? {
         return Ok(owner);
     } else if let Some((_, sale)) = SALES.read(key, value)? {
         return Ok(sale.seller);
     }
-    let table = Table::<MemberId, ()>::new(key.first().copied().unwrap_or_default());
+    let table = Table::<MemberId, ()>::new(key[0]);
     table.read(key, value)?.map(|(owner, ())| owner).ok_or(table.damaged())
 }
 
 /// Decides between a member's `live` wallet and the one that a backup has `saved`, each given as that member's rows alone. The
-/// first backup that `may_be_live` becomes so, unless the live one is in use. The other goes on the `shelves`.
+/// first backup that `may_be_live` becomes so, unless the live one is in use. The other goes on the `shelves`, which
+/// are among the rest of the disk's rows.
 pub fn place(
     member: MemberId,
     live: &mut Disk,
@@ -87,7 +93,7 @@ pub fn place(
     shelve(member, saved, live, Later::Live, shelves).map(Placed::Shelved)
 }
 
-/// Keeps a wallet as it is, unless it has nothing to read, and gives its certificates to the live one.
+/// Keeps a wallet as it is, unless it has nothing to read, and gives the live one what crosses.
 fn shelve(
     member: MemberId,
     mut rows: Disk,
@@ -99,10 +105,20 @@ fn shelve(
         return Ok(None);
     }
     let shelf = Shelf { rank: crossing::next_number(member, &rows)?, owner: member.0, id: id_of(&rows) };
+    let is_new = !Shelf::all(shelves)?.contains(&shelf);
     shelf.put(shelves, &rows);
-    // That marks the takings which it may have refunded with no record.
+    // That pauses its standing orders, and marks the takings which it may have refunded with no record.
     mark_as_restored(&mut rows)?;
     days::carry_takings(member, live, &rows, later)?;
+    // The member may have stopped an order since the same backup brought it.
+    if is_new {
+        open_sales::carry(member, live, &rows, shelves)?;
+        rows.retain(|key, _| Fate::of_row(key).restore == Restore::Wallet(Shelving::Copied));
+        match later {
+            Later::Live => live.fill_from(rows),
+            Later::Other => live.extend(rows),
+        }
+    }
     Ok(Some(shelf))
 }
 
@@ -117,35 +133,41 @@ fn id_of(rows: &Disk) -> u64 {
     u64::from_le_bytes(bytes) >> (u64::BITS - ID_BITS)
 }
 
-/// Whether no backup may take the place of these rows, which are all the member's: they have keyed in a payment or a sale,
-/// or cashed up, or the disk has run for so long that it has archived takings.
+/// Whether no backup may take the place of these rows, which are all the member's: they have keyed in a payment, a sale or a
+/// standing order, or cashed up, or the disk has run for so long that it has archived takings. What a repair has kept
+/// does not count, since it crosses to the backup.
 fn is_in_use(member: MemberId, rows: &Disk) -> Result<bool, Damaged> {
-    Ok(has_requests(rows)? || crossing::has_archived_any(rows) || days::has_cashed_up(member, rows)?)
+    let (first_tick, is_paid) = (days::first_tick(member, rows)?, open_sales::paid_outright(rows));
+    let has_sold = SALES.rows(rows).flatten().any(|(_, it)| it.opening.tick >= first_tick || is_paid(&it));
+    let mut orders =
+        Disk::from_iter(rows.iter().filter(|(key, _)| key.starts_with(&[STANDING_ORDERS.prefix])));
+    pause_all(&mut orders);
+    Ok(has_sold
+        || orders.iter().any(|(key, paused)| rows.get(key) != Some(paused))
+        || !restoring::requests(rows)?.is_empty()
+        || crossing::has_archived_any(rows)
+        || days::has_cashed_up(member, rows)?)
 }
 
-/// Whether such rows have a line of a statement or a till.
+/// Whether such rows have a line of a statement or a till, or anything that crosses.
 fn has_records(member: MemberId, rows: &Disk) -> Result<bool, Damaged> {
     let has_paid = Payer::past_orders_on(member, rows)?.iter().any(|order| order.payment().is_some());
-    Ok(has_paid || rows.keys().any(|key| key.starts_with(&[TAKINGS_TABLE])) || is_in_use(member, rows)?)
+    let crosses = |key| matches!(Fate::of_row(key).restore, Restore::Wallet(it) if it != Shelving::Stays);
+    Ok(has_paid || rows.keys().any(crosses) || is_in_use(member, rows)?)
 }
 
-fn has_requests(rows: &Disk) -> Result<bool, Damaged> {
-    let has_plans = SALES.rows(rows).next().is_some() || STANDING_ORDERS.rows(rows).next().is_some();
-    Ok(has_plans || !restoring::requests(rows)?.is_empty())
-}
-
-/// What is safe to keep of wallets that may lack any row: the takings, with their links and days. A certificate rests on
-/// nothing else, and a blank wallet could have been shown any of them. A sale would seem unpaid if its taking is lost.
+/// What is safe to keep of wallets that may lack any row: the takings, with their links and days, and the unpaid sales.
+/// A certificate rests on nothing else, and a blank wallet could have been shown any of them.
 pub fn salvage(mut rows: Disk) -> Result<Disk, Damaged> {
     let mut writes = Writes::default();
     days::settle_bookings(&rows, &mut writes);
     writes.apply_to(&mut rows);
-    let mut kept = rows.take_table(TAKINGS_TABLE);
+    open_sales::salvage(&mut rows);
     // No receipt has covered a link that has no taking, so its payer sends it again.
     let mut links = rows.take_table(LINKS.prefix);
-    links.retain(|key, _| kept.contains_key(&[&[TAKINGS_TABLE], &key[1..]].concat()));
-    kept.extend(links);
-    days::TABLES.into_iter().for_each(|table| kept.extend(rows.take_table(table)));
-    days::mend(&mut kept)?;
-    Ok(kept)
+    links.retain(|key, _| rows.contains_key(&[&[TAKINGS_TABLE], &key[1..]].concat()));
+    rows.extend(links);
+    rows.retain(|key, _| Fate::of_row(key).salvage == Salvage::Mended(Unit::Wallet));
+    days::mend(&mut rows)?;
+    Ok(rows)
 }

@@ -55,11 +55,11 @@ fn it_is_paid_once_whether_or_not_the_lost_handset_went_on_to_pay_it() {
 }
 
 #[test]
-fn it_is_held_if_the_member_has_made_it_again_by_hand() {
-    for is_on_this_handset in [false, true] {
+fn it_is_held_if_the_member_has_made_it_again_with_whatever_sum() {
+    for (is_on_this_handset, sum) in itertools::iproduct!([false, true], [800, 805]) {
         let (mut exchange, [request, _], shelf) = saved_while_waiting(false);
         exchange.settle_from(ANN, Disk::new());
-        exchange.pay(ANN, BEN, 800);
+        exchange.pay(ANN, BEN, sum);
         exchange.settle();
         if !is_on_this_handset {
             exchange.settle_from(ANN, Disk::new());

@@ -25,7 +25,7 @@ pub enum State {
     Paid,
 }
 
-fn save(exchange: &mut Exchange, sale: Sale) -> Sale {
+pub fn save(exchange: &mut Exchange, sale: Sale) -> Sale {
     SALES.insert(exchange.disks.get_mut(&handset(BEN)).unwrap(), &sale.id, &sale);
     exchange.with_wallet(BEN, |wallet, _| wallet.note_sale(BEN, sale.number));
     sale

@@ -10,24 +10,13 @@ use harrow_ledger::wallet::{Held, Labels, Tick, crossing, restoring};
 
 use super::book::{Book, Booking, ENDED_DAYS, Entry};
 use super::calendar::is_by_hand;
-use super::cursors::{self, CURSORS, Cursor, OLD_CURSORS};
+use super::cursors::{self, CURSORS, Cursor};
 use super::lines::{KEPT_BOOKINGS, keep_bookings, moved_refunds, rows_of};
 use super::{DAYS, DayStart, FIRST_TICKS, load_recent, shown};
 use crate::wallet::links::LINKS;
+use crate::wallet::pairing::SALES;
 use crate::wallet::sales::{TICKS, Ticker};
 use crate::wallet::suspicion::Suspicion;
-
-/// The tables that rest on nothing but the takings, and so outlast a damaged wallet.
-pub const TABLES: [u8; 8] = [
-    shown::SHOWN.prefix,
-    TICKS.prefix,
-    DAYS.prefix,
-    ENDED_DAYS.prefix,
-    FIRST_TICKS.prefix,
-    KEPT_BOOKINGS.prefix,
-    CURSORS.prefix,
-    OLD_CURSORS.prefix,
-];
 
 /// For a disk that is being restored: each till goes on from its next tick, and knows that it may have lost days.
 pub fn begin_again(disk: &Disk, writes: &mut Writes) -> Result<(), Damaged> {
@@ -49,7 +38,8 @@ pub fn mend(disk: &mut Disk) -> Result<(), Damaged> {
     let takings = restoring::takings(disk)?.into_values().map(|held| (held.taking.payee, held.arrived));
     let days = ENDED_DAYS.rows(disk).flatten();
     let lines = days.flat_map(|((of, _), day)| day.lines.into_iter().map(move |line| (of, line.tick)));
-    for (member, tick) in takings.chain(lines) {
+    let sales = SALES.rows(disk).flatten().map(|(_, sale)| (sale.seller, sale.opening.tick));
+    for (member, tick) in takings.chain(lines).chain(sales) {
         let next = next.entry(member).or_default();
         *next = cursors::after(tick).max(*next);
     }
@@ -64,6 +54,11 @@ pub fn mend(disk: &mut Disk) -> Result<(), Damaged> {
     disk.take_table(TICKS.prefix);
     next.iter().for_each(|(member, tick)| TICKS.insert(disk, member, tick));
     Ok(())
+}
+
+/// The first tick since the disk was blank, restored or mended.
+pub fn first_tick(member: MemberId, disk: &Disk) -> Result<Tick, Damaged> {
+    Ok(FIRST_TICKS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default())
 }
 
 /// Whether the member has pressed *End the day* on this disk.
