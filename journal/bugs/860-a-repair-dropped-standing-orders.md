@@ -13,6 +13,6 @@ What a repair has kept does not count as keyed in, so a backup still becomes liv
 
 **Tests.** `a_repair_of_the_wallet_keeps_its_order_and_its_bill_and_a_backup_then_still_becomes_live`, `a_repair_names_what_it_may_have_lost_and_nothing_else`, `damage_to_another_of_the_desks_tables_leaves_its_waiting_changes`, `a_repair_keeps_an_open_sale_and_shows_no_paid_one_as_waiting`.
 
-**Cost.** No airtime. Standing orders are paused after any repair.
+**Cost.** No airtime. Standing orders are paused after a repair of the wallet.
 
 **Left.** A damaged wallet still loses its waiting payments and the notes of paid sales, and says so.

@@ -9,10 +9,11 @@
 **Cause.** Only takings crossed from a shelf. Wardens were saved and then dropped at the restore.
 
 **Fix.** A shelf gives the live wallet the standing orders that it lacks, paused, and its unpaid sales. A sale's number is in the order that pays it, so the live till can judge it from certificates.
-It is placed before all that the live disk has heard since it was opened, since two disks' ticks need not agree. Wardens are their member's rows. `/bills` reads a shelf when it is given one.
+It is placed before all that the live disk has heard since it was opened, since two disks' ticks need not agree. Wardens are their member's rows. `/bills` and `/standing-orders` read a shelf when they are given one.
 
 **Tests.** `a_backup_that_goes_on_a_shelf_brings_back_its_order_paused_its_bill_and_its_wardens`, `a_shelved_backups_open_sales_are_paid_by_whichever_handset_was_paid`, `a_backup_brings_back_every_table_that_it_is_stated_to_hold`.
 
 **Cost.** No airtime. An order that was stopped since the backup comes back paused, once.
 
 **Left.** A sale with a number from before 0.5.0 stays on the shelf, since another sale may have that number.
+With no backup, orders and bills are gone, and the recovery says so. The witnesses' history cannot give an order back: an instalment's mark is a hash that takes its note, and nothing says its day, its end or whether it was stopped. They would have to be stored in the ward.

@@ -14,7 +14,7 @@ use harrow_charter::{Charter, MemberId};
 use harrow_ledger::wallet::crossing::next_number;
 use harrow_ledger::wallet::restoring::{tenure, titles_of_old_disk};
 use harrow_payments::wallet::restoring as wallet;
-pub use harrow_payments::wallet::restoring::Placed;
+pub use harrow_payments::wallet::restoring::{Placed, has_unpaused_order};
 use harrow_post::rows as post;
 
 use self::wallets::Owners;
@@ -47,6 +47,9 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
     disk.extend(mended.unwrap_or_default());
     if !is_latest || units.contains(&Unit::Texts) {
         post::trim(disk)?;
+    } else if !units.contains(&Unit::Wallet) {
+        // It has forgotten no order and no text, so it starts as after any power cut.
+        return Ok(());
     }
     mark_as_old(disk)
 }
@@ -149,10 +152,9 @@ pub fn add_backup(
     may_be_live: bool,
 ) -> Result<Vec<(MemberId, Placed)>, Damaged> {
     let writers = post::writers_beside(disk, &backup)?;
-    let may_be_live = |member| may_be_live && !writers.contains(&member);
     let place = |member| {
         let (tenure, next_seq) = (tenure(member, &backup)?, next_number(member, &backup)?);
-        Ok((member, post::Place { goes_live: may_be_live(member), tenure, next_seq }))
+        Ok((member, post::Place { goes_live: may_be_live && !writers.contains(&member), tenure, next_seq }))
     };
     let mut places = post::owners(&backup)?.into_iter().map(place).collect::<Result<BTreeMap<_, _>, _>>()?;
     let placed = wallets::add(disk, &mut backup, may_be_live)?;

@@ -22,7 +22,7 @@ pub fn keep_genuine_notices(
     verifier: &dyn Verifier,
 ) -> Result<(), Damaged> {
     let (notices, mut writes) = (NOTICES.load::<BTreeMap<_, _>>(disk)?, Writes::default());
-    for notice in notices.values().filter(|notice| notice.is_genuine(charter, verifier)) {
+    for notice in notices.values().filter(|notice| notice.was_genuine(charter, verifier)) {
         NOTICES.put(&mut writes, &notice.issued_s, notice);
     }
     disk.retain(|key, _| !key.starts_with(&[NOTICES.prefix]));

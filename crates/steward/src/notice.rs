@@ -83,6 +83,13 @@ impl Notice {
         charter.is_stewards(self.message(charter), &self.signature, verifier)
     }
 
+    /// Whether today's steward has signed it, or an earlier one.
+    pub(crate) fn was_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        charter
+            .steward_keys()
+            .any(|key| key.signing.has_signed(self.message(charter), &self.signature, verifier))
+    }
+
     pub fn village_name<'a>(&self, charter: &'a Charter) -> Option<&'a str> {
         Some(&charter.survey.sites.get(self.village?.index())?.village)
     }

@@ -190,6 +190,7 @@ impl Fate {
             0x47 => WALLET, // PAST
             0x48 => WALLET, // UNLISTED
             0x49 => WALLET, // FOUND
+            0x4a => WALLET, // LOST
             0x4b => WALLET, // BYPASSES
             0x4c => WALLET, // FORSAKEN
             0x4e => WALLET, // LATEST

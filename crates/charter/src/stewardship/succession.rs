@@ -101,9 +101,14 @@ impl Charter {
         deputy_after(self.amendments()).is_some() && self.deputy_member().is_none()
     }
 
+    /// Every key that has been the steward's, oldest first.
+    pub fn steward_keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.turnover.former.iter().chain(self.steward().map(|it| &it.key))
+    }
+
     /// Whether this is the steward's key, or ever was.
     pub fn has_had_steward(&self, key: &PublicKey) -> bool {
-        self.turnover.former.iter().chain(self.steward().map(|it| &it.key)).any(|it| it == key)
+        self.steward_keys().any(|it| it == key)
     }
 
     /// The seed of the key that the holder of these words founds the exchange with, or offers to take it over with.

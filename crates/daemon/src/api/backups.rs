@@ -50,6 +50,7 @@ async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
         }
     }
     let gather = move |turn: Turn<Handset>| {
+        turn.node.note_backup();
         let mut sealer = Sealer::new(&seeds);
         let mut add = |key: &[u8], value: &[u8]| sealer.add(key, value).map_err(StoreError::Unusable);
         turn.store.each_row(&mut add)?;

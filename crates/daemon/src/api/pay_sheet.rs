@@ -74,7 +74,7 @@ pub struct Line {
     pub note: String,
     /// Of the payment that this sheet has made for it before, if any.
     pub earlier: Option<State>,
-    /// It is new, but looks like a payment that was made by hand or under another name.
+    /// It is new, but may have been paid by hand, under another name, or too long ago for this handset to tell.
     pub seems_paid: bool,
 }
 
@@ -175,7 +175,7 @@ fn preview(
     let (charter, payments) = (turn.node.charter(), payments_of(turn.node, payer));
     let room = Funds::of(turn.node, payer, &payments).room;
     let payments = BTreeMap::from_iter(payments.iter().map(|it| (it.request, it)));
-    let past = turn.node.past_payments(payer);
+    let (past, has_lost_past) = (turn.node.past_payments(payer), turn.node.has_lost_past(payer));
     let (mut lines, ids) = (Vec::new(), BTreeSet::from_iter(entries.iter().map(|it| it.id)));
     for &Entry { line, id, ref purchase } in entries {
         let (payee, made) = (charter.member(purchase.payee).name.to_owned(), payments.get(&id));
@@ -212,11 +212,18 @@ fn preview(
             amount: purchase.amount.hundredths(),
             note: purchase.note.clone(),
             earlier,
-            seems_paid: like.is_some(),
+            seems_paid: like.is_some() || earlier.is_none() && has_lost_past,
         });
     }
     let new = lines.iter().filter(|it| it.earlier.is_none());
     let (count, total) = (new.clone().count(), new.map(|it| i128::from(it.amount)).sum());
+    if count > 0 && has_lost_past && repeats.are_wanted {
+        notes.push("This handset cannot see your oldest payments, so it cannot tell whether this sheet was among them.".into());
+    } else if count > 0 && has_lost_past {
+        faults.push(
+            "this handset cannot see your oldest payments, and this sheet may be among them: add --again if it is a new one".into(),
+        );
+    }
     if count > 0 && (charter.is_frozen(payer) || charter.membership(payer) != Membership::Staying) {
         faults.push("your key is frozen, or you are leaving the exchange: ask the steward".into());
     } else if count > 0 && turn.node.tenancy(payer) == Tenancy::TakingOver {

@@ -22,6 +22,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::account::payments_of;
+use super::backups::shelves;
 use super::handset::amount;
 use super::till::Listing;
 use super::{Caller, Household, Problem, Reply, forms};
@@ -225,12 +226,13 @@ fn describe(turn: &Turn<Handset>, own: MemberId, orders: &[StandingOrder], clock
 }
 
 async fn list(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<Vec<Order>> {
-    let (own, clock) = (caller.own("member", listing?.member.as_deref())?, caller.clock);
+    let Query(Listing { member, shelf, .. }) = listing?;
+    let (own, clock) = (caller.own("member", member.as_deref())?, caller.clock);
     let ask = move |turn: Turn<Handset>| {
         let orders = Vec::from_iter(load(&turn)?.into_iter().filter(|it| it.terms.payer == own));
         Ok(Json(describe(&turn, own, &orders, clock)))
     };
-    caller.handle.ask(ask).await?
+    shelves::ask(&caller, own, shelf, ask).await
 }
 
 /// An order to the same payee with the same note is changed, and never doubled.

@@ -5,7 +5,8 @@ use std::fs;
 
 use harrow_base::Time;
 use harrow_base::disk::fates::{Backup, Loss, Migration, Restore};
-use harrow_base::disk::{Disk, Fate, Writes};
+use harrow_base::disk::{Disk, Fate, Table, Writes};
+use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{Charter, MemberId, Tenure};
 use harrow_daemon::format::{STEPS, upgrade};
 use harrow_daemon::{Remains, Store, Visit, backup, run_handset};
@@ -16,11 +17,12 @@ use serde_json::{Value, json};
 
 use crate::exchanges::Exchange;
 use crate::support::{
-    FORMATS, folder, freeze, get, join, rows_of, shared_with_ann, start, unpack, with_steward,
+    FORMATS, folder, freeze, get, handover, join, rows_of, shared_with_ann, start, steward, unpack,
+    with_steward,
 };
 
 const PAYMENTS: u8 = 0x20;
-const DAYS: [u8; 2] = [0x44, 0x61];
+const TITLES: u8 = 0x2e;
 /// What a desk has heard from the relays.
 const HEARD: u8 = 0x73;
 
@@ -89,7 +91,11 @@ async fn lost_stall() -> (Exchange, Vec<u8>, Disk) {
     let bill = json!({ "id": 900_001, "customer": "sam", "amount": 3000, "note": "Firewood" });
     bob.post::<Value>("/v1/bills", &bill).await.unwrap();
     bob.post::<Value>("/v1/calls/wardens", &json!({ "wardens": ["eve"] })).await.unwrap();
+    bob.post::<Value>("/v1/till/end-day", &()).await.unwrap();
     let file = bob.download("/v1/backup").await.unwrap().to_vec();
+    bob.post::<Value>("/v1/texts", &json!({ "id": 900_002, "recipient": "sam", "body": "Hi" }))
+        .await
+        .unwrap();
     (Exchange::unpack("16-market"), file, rows_of(&handset.0))
 }
 
@@ -132,10 +138,7 @@ async fn a_backup_that_goes_on_a_shelf_brings_back_its_order_paused_its_bill_and
 #[tokio::test]
 async fn a_repair_of_the_wallet_keeps_its_order_and_its_bill_and_a_backup_then_still_becomes_live() {
     let (exchange, file, rows) = lost_stall().await;
-    let mut kept = Handset::salvage(rows, &[PAYMENTS].into(), true);
-    // A day that was ended by hand would keep the repaired disk live.
-    kept.retain(|key, _| !DAYS.contains(&key[0]));
-    let bob = bob_with(&exchange, kept).await;
+    let bob = bob_with(&exchange, Handset::salvage(rows, &[PAYMENTS].into(), true)).await;
     assert_eq!(plans(&bob).await, json!([true, 3000, "eve"]));
     let answer: Value = bob.upload("/v1/backup", file).await.unwrap();
     assert_eq!((&answer["loss"], plans(&bob).await), (&Value::Null, json!([true, 3000, "eve"])));
@@ -196,4 +199,36 @@ async fn a_member_restores_only_their_own_part_of_a_backup_that_both_have_sealed
     assert_eq!([get(&ada, "/v1/payments").await, get(&ada, "/v1/texts").await], [json!([]), json!([])]);
     ada.visit().upload::<Value>("/v1/backup", file).await.unwrap();
     assert_eq!(get(&ada, "/v1/texts").await[0]["body"], "Any cheddar left?");
+}
+
+#[tokio::test]
+async fn a_repair_that_has_lost_nothing_pauses_no_standing_order() {
+    let (_, _, mut rows) = lost_stall().await;
+    let mut kept = Handset::salvage(rows.clone(), &[].into(), true);
+    for table in [STANDING_ORDERS.prefix, TITLES] {
+        assert_eq!(kept.take_table(table), rows.take_table(table));
+    }
+}
+
+#[tokio::test]
+async fn a_release_is_no_longer_sure_once_a_backup_holds_the_payment() {
+    let valley = unpack("1");
+    let ada = start(folder(&valley, "payer"), run_handset).await;
+    let start = ada.status().await.unwrap().start;
+    let payment = json!({ "id": 71, "payee": "Bruno", "amount": 1, "start": start });
+    let before: Value = ada.post("/v1/payments", &payment).await.unwrap();
+    ada.visit().download("/v1/backup").await.unwrap();
+    assert_eq!([&before["release"], &get(&ada, "/v1/payments/71").await["release"]], ["sure", "unsure"]);
+}
+
+#[test]
+fn a_backup_brings_back_the_notices_of_an_earlier_steward() {
+    const NOTICES: Table<u32, (u32, Option<u16>, String, Signature)> = Table::new(0x71);
+    let charter = with_steward(&unpack("1"));
+    let (gist, mut rows) = ((5_u32, None::<u16>, "No market"), Disk::new());
+    let message = postcard::to_extend(&gist, [&b"harrow notice\0"[..], &charter.id].concat()).unwrap();
+    NOTICES.insert(&mut rows, &5, &(gist.0, gist.1, gist.2.into(), steward().sign(&message)));
+    let (charter, mut kept) = (charter.amended(&handover(&charter), &Pairings).unwrap(), rows.clone());
+    rows::keep_vouched(&mut kept, &[].into(), MemberId(0), &charter, &Pairings).unwrap();
+    assert_eq!(kept, rows);
 }

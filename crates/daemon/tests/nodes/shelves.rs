@@ -44,9 +44,8 @@ fn status<T: std::fmt::Debug>(answer: Result<T, ClientError>) -> u16 {
 #[tokio::test]
 async fn a_backup_is_shelved_for_the_member_who_has_keyed_something_in_and_live_for_her_housemate() {
     let sale = ("/v1/sales", json!({ "id": 900_001, "amount": 5 }));
-    let text =
-        ("/v1/texts", json!({ "id": 900_001, "sender": "eve", "recipient": "bob", "body": "I am back" }));
-    for (path, request) in [sale, text] {
+    let day = ("/v1/till/end-day", Value::Null);
+    for (path, request) in [sale, day] {
         let exchange = Exchange::unpack("15-market");
         let ((farm, file), shown) = (emptied(&exchange, "farm").await, &exchange.shown["handsets"]["farm"]);
         let name = shown.as_object().unwrap().keys().find(|name| *name != "eve").unwrap();

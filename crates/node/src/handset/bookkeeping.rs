@@ -40,6 +40,14 @@ impl Handset {
         });
     }
 
+    pub fn note_backup(&mut self) {
+        self.wallet.note_backup();
+    }
+
+    pub fn has_lost_past(&self, member: MemberId) -> bool {
+        self.wallet.has_lost_past(member)
+    }
+
     pub fn pay_shelved(&mut self, now: Time, request: RequestId, shelved: Shelved) -> Result<(), PayError> {
         self.chassis.with_turn(now, |turn| self.wallet.pay_shelved(turn, request, shelved))
     }

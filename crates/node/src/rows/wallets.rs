@@ -47,12 +47,12 @@ fn take(disk: &mut Disk, is_wanted: impl Fn(MemberId) -> bool) -> Result<BTreeMa
 pub(super) fn add(
     disk: &mut Disk,
     backup: &mut Disk,
-    may_be_live: impl Fn(MemberId) -> bool,
+    may_be_live: bool,
 ) -> Result<Vec<(MemberId, Placed)>, Damaged> {
     let add_one = |(member, saved): (MemberId, Disk)| {
         let mut live = take(disk, |owner| owner == member)?.remove(&member).unwrap_or_default();
         // Housemates' requests and sales share one set of ids.
-        let may_be_live = may_be_live(member) && !saved.keys().any(|key| disk.contains_key(key));
+        let may_be_live = may_be_live && !saved.keys().any(|key| disk.contains_key(key));
         let placed = wallet::place(member, &mut live, saved, may_be_live, disk)?;
         tracing::info!(member = member.0, ?placed, "a backup's wallet is restored");
         disk.extend(live);

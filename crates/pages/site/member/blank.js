@@ -109,7 +109,7 @@ async function startAsNewcomer(door, pin) {
 
 function askBackup(members) {
   turnTo(t`Do you have a backup?`,
-    h("p", {}, rich`Welcome, ${theirs(listOf(members.filter((own) => own.has_pin).map((own) => own.member)))}. Your money does not depend on one. It brings back old texts, notes and receipts.`),
+    h("p", {}, rich`Welcome, ${theirs(listOf(members.filter((own) => own.has_pin).map((own) => own.member)))}. Your money does not depend on one. It brings back old texts, notes and receipts. Without one your standing orders, open bills and wardens are gone.`),
     form(({ backup }) => start(chosen("backup", backup)),
       field(t`Backup file`, { name: "backup", type: "file", accept: ".harrow" }, t`An old one is safe to use.`), h("button", {}, t`Restore it`)),
     action(t`Go on without a backup`, () => start(new Blob()), ".plain"),

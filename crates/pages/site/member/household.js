@@ -27,7 +27,7 @@ function restore() {
     history.replaceState(null, "", link("home"));
     location.reload();
   }
-  const file = field(t`Backup file`, { name: "backup", type: "file", accept: ".harrow" }, t`Nothing is lost. If you have paid, sold or written here already, its payments and sales go on the shelf.`);
+  const file = field(t`Backup file`, { name: "backup", type: "file", accept: ".harrow" }, t`Nothing is lost. If you have paid or sold here already, its payments and sales go on the shelf.`);
   return { title: t`Restore a backup`, ...MORE, body: form(submit, file, h("button", {}, t`Restore it`)) };
 }
 

@@ -57,6 +57,16 @@ impl Wallet {
         self.purse_of_mut(seller).into_iter().for_each(|purse| purse.note_sale(number));
     }
 
+    /// A backup is being saved, so no release of what waits now is sure.
+    pub fn note_backup(&mut self) {
+        self.purses.iter_mut().for_each(|purse| purse.payer.note_backup());
+    }
+
+    /// Whether the member has made payments that neither this disk nor the witnesses can show.
+    pub fn has_lost_past(&self, member: MemberId) -> bool {
+        self.purse_of(member).is_some_and(|purse| purse.payer.has_lost_past())
+    }
+
     /// Keys in a payment that was waiting on a shelf, as `request`. It is paid only if the history shows that it was not.
     pub fn pay_shelved(
         &mut self,

@@ -43,6 +43,11 @@ impl Shelved {
 }
 
 impl Payer {
+    /// A backup is being saved, so another disk may come to sign any request that waits here.
+    pub fn note_backup(&mut self) {
+        self.payments.unsigned.clear();
+    }
+
     /// Whether the device has passed every number at which the shelved disk's handset could have had it certified.
     pub fn has_passed(&self, shelved: &Shelved) -> bool {
         self.is_holder() && !self.is_taking_over() && !self.doubts_disk() && self.account.next >= shelved.from
@@ -60,6 +65,7 @@ impl Payer {
             || self.past.orders().any(|(it, _)| it.seq >= from && it.pays(payee))
             || self.past.unlisted_span().is_some_and(|(_, end)| end > from);
         self.take(cx, request, keyed.purchase, keyed.mark, keyed.binding);
+        self.payments.unsigned.remove(&request);
         if from < self.account.next {
             self.payments.move_to(
                 cx,

@@ -15,6 +15,7 @@ use super::Payer;
 use crate::papers::{HistoryAnswer, HistoryQuery, Nonce, Order, PaidFor};
 use crate::rules::Seq;
 use crate::wallet::history::Gap;
+use crate::wallet::standing::Spending;
 use crate::wallet::{Context, HistoryReader};
 
 /// The refusals and releases too, which a repeated request may find. Each has the date of its certificate's stamp.
@@ -24,6 +25,8 @@ const UNLISTED: Table<(MemberId, Seq), Seq> = Table::new(0x48);
 /// The payments whose payees left before this device knew of their receipts. A payer that gives up on a leaver calls the
 /// payment receipted in its next order, so that shows nothing.
 const FORSAKEN: Table<(MemberId, Seq), ()> = Table::new(0x4c);
+/// The accounts for which some numbers that were skipped turned out to be older than the witnesses' history.
+const LOST: Table<MemberId, ()> = Table::new(0x4a);
 
 pub(super) fn own_rows<V>(member: MemberId, rows: Vec<((MemberId, Seq), V)>) -> BTreeMap<Seq, V> {
     rows.into_iter().filter(|((of, _), _)| *of == member).map(|((_, seq), value)| (seq, value)).collect()
@@ -34,6 +37,7 @@ pub(super) struct Past {
     payments: BTreeMap<Seq, (Order, Time)>,
     unlisted: BTreeMap<Seq, Seq>,
     forsaken: BTreeMap<Seq, ()>,
+    is_partly_lost: bool,
     reader: Option<HistoryReader>,
 }
 
@@ -42,7 +46,8 @@ impl Past {
         let (payments, unlisted) =
             (own_rows(member, PAST.load(disk)?), own_rows(member, UNLISTED.load(disk)?));
         let forsaken = own_rows(member, FORSAKEN.load(disk)?);
-        Ok(Self { member, payments, unlisted, forsaken, reader: None })
+        let is_partly_lost = LOST.load::<BTreeMap<_, _>>(disk)?.contains_key(&member);
+        Ok(Self { member, payments, unlisted, forsaken, is_partly_lost, reader: None })
     }
 
     /// `has_payee_left` by the witnesses' word, since the device's own charter may be old.
@@ -134,6 +139,16 @@ impl Payer {
         !self.past.unlisted.is_empty()
     }
 
+    /// Whether another disk has made payments that this one will never list. While it is still listing it cannot tell that
+    /// from the sum that is spent, and goes by what the witnesses have said.
+    pub fn has_lost_past(&self) -> bool {
+        if self.has_unlisted_past() {
+            return self.past.is_partly_lost;
+        }
+        let Spending { head, listed } = self.spending();
+        listed.iter().map(|it| i128::from(it.amount)).sum::<i128>() < head.spent
+    }
+
     /// The query for the next of the skipped payments, if there are any.
     pub fn list_past(&mut self) -> Option<&mut HistoryReader> {
         let (&until, &from) = self.past.unlisted.last_key_value()?;
@@ -153,6 +168,9 @@ impl Payer {
         if agreed.gap == Gap::OutOfReach {
             self.past.reader = None;
             return false;
+        } else if agreed.gap == Gap::Lost {
+            LOST.put(cx.writes, &self.member, &());
+            self.past.is_partly_lost = true;
         }
         // A page that ends where it begins has met a bypassed number.
         self.past.note_unlisted(cx, agreed.page.until.max(agreed.first.saturating_add(1))..end);

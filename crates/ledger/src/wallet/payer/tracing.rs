@@ -80,12 +80,19 @@ impl Payer {
             (self.first_try(request, &purchase), self.first_stage(&purchase, Some(request)));
         // A refusal takes a void, which the next try must find. A retired key can neither sign one nor pay that try.
         let is_refused = self.is_retired() && self.refuses_at_once(&purchase, takings, cx.charter);
+        // A client's id says nothing of its age. A refund, a month's instalment and a sheet each have a guard of their own.
+        let may_be_lost = novelty == Novelty::MayBeRepeat
+            && purchase.paid_for.refund_of().is_none()
+            && self.has_lost_past();
         let mark = purchase.mark(request, novelty);
         self.take(cx, request, purchase, mark, Binding::Id);
         if let Some((order, date)) = first_try {
-            self.adopt(cx, request, &order, date);
+            return self.adopt(cx, request, &order, date);
         } else if let Some(stage) = is_refused.then_some(Stage::Done(Outcome::Refused)).or(stage) {
             self.payments.move_to(cx, request, stage);
+        }
+        if may_be_lost {
+            self.hold(cx, request);
         }
     }
 
@@ -248,7 +255,7 @@ impl Payer {
         match gap {
             Gap::OutOfReach if trace.was_pending || is_released_repeat => return Reading::Next(keyed.stage),
             Gap::OutOfReach => trace.is_doubtful = true,
-            Gap::Lost => is_unknowable |= trace.was_pending,
+            Gap::Lost => is_unknowable |= trace.was_pending || self.may_be_repeat(request, keyed),
             Gap::Legacy => is_unknowable |= keyed.binding.slot_before_claims().is_some(),
             Gap::None => {}
         }

@@ -81,7 +81,7 @@ pub fn place(
     let (id, restored_from) = (id_of(&saved), RESTORED_FROM.load::<BTreeMap<_, _>>(live)?.remove(&member));
     if restored_from == Some(id) {
         return Ok(Placed::Needless);
-    } else if may_be_live && restored_from.is_none() && !is_in_use(member, live)? {
+    } else if may_be_live && restored_from.is_none() && !is_in_use(member, live, &saved)? {
         mark_as_restored(&mut saved)?;
         RESTORED_FROM.insert(&mut saved, &member, &id);
         let replaced = core::mem::replace(live, saved);
@@ -133,27 +133,31 @@ fn id_of(rows: &Disk) -> u64 {
     u64::from_le_bytes(bytes) >> (u64::BITS - ID_BITS)
 }
 
-/// Whether no backup may take the place of these rows, which are all the member's: they have keyed in a payment, a sale or a
-/// standing order, or cashed up, or the disk has run for so long that it has archived takings. What a repair has kept
-/// does not count, since it crosses to the backup.
-fn is_in_use(member: MemberId, rows: &Disk) -> Result<bool, Damaged> {
+/// Whether the `backup` may not take the place of these rows, which are all the member's: they have keyed in a payment, a sale or
+/// a standing order, or ended a day that it lacks, or the disk has run for so long that it has archived takings. The orders and
+/// open sales that a repair has kept do not count, since they cross to the backup.
+fn is_in_use(member: MemberId, rows: &Disk, backup: &Disk) -> Result<bool, Damaged> {
     let (first_tick, is_paid) = (days::first_tick(member, rows)?, open_sales::paid_outright(rows));
-    let has_sold = SALES.rows(rows).flatten().any(|(_, it)| it.opening.tick >= first_tick || is_paid(&it));
-    let mut orders =
-        Disk::from_iter(rows.iter().filter(|(key, _)| key.starts_with(&[STANDING_ORDERS.prefix])));
-    pause_all(&mut orders);
-    Ok(has_sold
-        || orders.iter().any(|(key, paused)| rows.get(key) != Some(paused))
+    Ok(SALES.rows(rows).flatten().any(|(_, sale)| sale.opening.tick >= first_tick || is_paid(&sale))
+        || has_unpaused_order(rows)
         || !restoring::requests(rows)?.is_empty()
         || crossing::has_archived_any(rows)
-        || days::has_cashed_up(member, rows)?)
+        || !days::cashed_up(member, rows)?.is_subset(&days::cashed_up(member, backup)?))
+}
+
+/// Whether some standing order has been set or kept since these rows were restored or repaired.
+pub fn has_unpaused_order(rows: &Disk) -> bool {
+    let table = [STANDING_ORDERS.prefix];
+    let mut orders = Disk::from_iter(rows.iter_from(&table).take_while(|(key, _)| key.starts_with(&table)));
+    pause_all(&mut orders);
+    orders.iter().any(|(key, paused)| rows.get(key) != Some(paused))
 }
 
 /// Whether such rows have a line of a statement or a till, or anything that crosses.
 fn has_records(member: MemberId, rows: &Disk) -> Result<bool, Damaged> {
     let has_paid = Payer::past_orders_on(member, rows)?.iter().any(|order| order.payment().is_some());
     let crosses = |key| matches!(Fate::of_row(key).restore, Restore::Wallet(it) if it != Shelving::Stays);
-    Ok(has_paid || rows.keys().any(crosses) || is_in_use(member, rows)?)
+    Ok(has_paid || rows.keys().any(crosses) || is_in_use(member, rows, &Disk::new())?)
 }
 
 /// What is safe to keep of wallets that may lack any row: the takings, with their links and days, and the unpaid sales.

@@ -500,3 +500,21 @@ fn a_month_that_was_paid_under_a_false_date_is_not_paid_again_at_another_sum() {
         },
     );
 }
+
+#[test]
+fn a_repeat_that_is_older_than_the_witnesses_history_is_held_and_a_new_request_is_paid() {
+    for wait_s in [0, 200, 4 * 3600] {
+        let mut exchange = Exchange::new();
+        pay_cat(&mut exchange, ID, 100);
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+        forget(&mut exchange, &[0, 1, 2, 3, 4, 5, 6], false);
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.wait_s(wait_s);
+        pay_cat(&mut exchange, ID, 100);
+        exchange.wait_s(900);
+        exchange.pay(ANN, CAT, 1);
+        exchange.wait_s(900);
+        assert_eq!((exchange.held_on(handset(ANN)), exchange.balance(CAT)), (vec![ID], 101), "{wait_s} s");
+    }
+}

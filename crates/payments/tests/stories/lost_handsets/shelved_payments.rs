@@ -98,3 +98,12 @@ fn a_refund_is_not_made_again_once_another_has_given_the_taking_back() {
     let confirmed = exchange.with_wallet(ANN, |wallet, turn| wallet.confirm(turn, request));
     assert_eq!((confirmed, exchange.balance(BEN)), (Err(PayError::MayBeRefunded), before));
 }
+
+#[test]
+fn its_release_is_not_called_sure() {
+    let (mut exchange, [request, _], shelf) = saved_while_waiting(false);
+    exchange.settle();
+    exchange.settle_from(ANN, Disk::new());
+    pay_again(&mut exchange, request, &shelf).unwrap();
+    assert!(!exchange.payments(ANN).iter().find(|it| it.request == request).unwrap().is_unsigned);
+}

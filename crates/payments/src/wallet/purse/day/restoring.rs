@@ -1,6 +1,6 @@
 //! What becomes of a till's days when its disk is restored or mended, or is given another disk's certificates.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::Time;
@@ -61,10 +61,11 @@ pub fn first_tick(member: MemberId, disk: &Disk) -> Result<Tick, Damaged> {
     Ok(FIRST_TICKS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default())
 }
 
-/// Whether the member has pressed *End the day* on this disk.
-pub fn has_cashed_up(member: MemberId, disk: &Disk) -> Result<bool, Damaged> {
+/// When the member has pressed *End the day* on this disk.
+pub fn cashed_up(member: MemberId, disk: &Disk) -> Result<BTreeSet<Time>, Damaged> {
     let (book, recent) = (Book::load(member, disk)?, load_recent(member, disk)?);
-    Ok(book.days().map(|day| day.began_on).chain(recent.iter().map(|day| day.began_on)).any(is_by_hand))
+    let starts = book.days().map(|day| day.began_on).chain(recent.iter().map(|day| day.began_on));
+    Ok(starts.filter(|&it| is_by_hand(it)).collect())
 }
 
 /// Has the live disk turn down the cursors of the one that it replaces. If that one's clock was behind, they would pass for
