@@ -270,10 +270,10 @@ def is_rightly_overtaken(history, text, at):
 
 @promise("T4")
 def in_the_end_every_text_is_delivered(history):
-    """Or is given up: when its arrival would break T3, or when it was on no live disk, and came back with a backup that was shelved."""
+    """Or is given up, when its arrival would break T3."""
     for look in history.looks("/v1/texts", "/v1/texts?archived=true"):
         for text in (it for it in look["answer"] if it.get("overtaken")):
-            holds = history.shelved.get(text["id"], math.inf) <= look["t"] or is_rightly_overtaken(history, text, look["t"])
+            holds = is_rightly_overtaken(history, text, look["t"])
             yield holds, holds or f"{text['sender']}'s text {text['id']} to {text['recipient']} is called overtaken, and is not ({disks(history, text['sender'])})"
     for look in history.at_the_end("/v1/texts"):
         yield from ((it["delivered"] or it.get("overtaken"), f"{it['sender']}'s text {it['id']} to {it['recipient']} is not delivered") for it in look["answer"])

@@ -419,7 +419,6 @@ class Handset(Node):
     def __init__(self, valley, name, port, members):
         super().__init__(valley, name, port)
         self.members, self.is_guest, self.modem_port, self.cursors, self.looks = members, False, port, {}, 0
-        self.has_restored = False
 
     def part(self):
         return (f'[handset]\nmodem.tcp = "127.0.0.1:{self.modem_port}"\nmodem_preamble_symbols = [8, 8, 8, 8]\n'
@@ -453,7 +452,6 @@ class Handset(Node):
         with self.talking:
             self.start_blank()
             self.members = members or self.members
-            self.has_restored = bool(backup)
             self.forget(backup)
             self.did("holds", members=self.members, guest=False)
             steps = [("charter", charter)] if charter else []
@@ -498,8 +496,7 @@ class Handset(Node):
             return Counter((name, *(it.get(field) for field in ("id", "payer", "seq", "amount", "sender", "body"))) for name, it in items)
 
         with self.talking:
-            before, began = contents(), self.valley.now()
-            in_use = [member for member in self.members if self.has_restored or self.has_keyed_in(member)]
+            before = contents()
             request = "/v1/backup", backup.read_bytes(), {"Harrow-Session": self.session(self.members[0])}
             status = self.call("POST", *request)[0] if crash_real_s is None else self.crash_in(crash_real_s, *request) or 200
             self.valley.expect("R10", f"{self.name} takes its backup while in use", status, 200)
@@ -508,16 +505,6 @@ class Handset(Node):
             after = contents()
             self.valley.expect("R10", f"what {self.name}'s backup took away", list(before - after), [])
             self.valley.expect("R10", f"what {self.name}'s backup doubled", [it for it, count in after.items() if count > max(before[it], 1)], [])
-            self.has_restored, had = True, {it[1] for it in before if it[0] == "texts"}
-            brought = [it for member in in_use for path in ("texts", "texts?archived=true") for it in self.listed(path, member) if it["id"] not in had]
-            self.did("shelved", began=began, texts=[it["id"] for it in brought])
-            self.valley.expect("T4", f"the shelved texts that {self.name} would send", [it["id"] for it in brought if not (it["delivered"] or it["overtaken"])], [])
-
-    def has_keyed_in(self, member: str) -> bool:
-        """By docs/backups.md, a backup then goes on a shelf."""
-        till = self.insist("GET", "/v1/till?since_s=0", member=member)
-        sales = till["waiting"] + [it for it in till["paid"] if it["id"] is not None]
-        return bool(sales) or any(self.listed(path, member) for path in ("payments", "texts", "texts?archived=true"))
 
     def damage(self, dice, is_ruined):
         """While it is off, a bit of its database is flipped, or a page is ruined. Returns the place."""

@@ -16,6 +16,7 @@ use harrow_ledger::wallet::restoring::{tenure, titles_of_old_disk};
 use harrow_payments::wallet::restoring as wallet;
 pub use harrow_payments::wallet::restoring::{Placed, has_unpaused_order};
 use harrow_post::rows as post;
+pub use harrow_post::rows::Spare;
 
 use self::wallets::Owners;
 use crate::{latest_charter, mark_as_restored};
@@ -151,16 +152,12 @@ pub fn add_backup(
     mut backup: Disk,
     may_be_live: bool,
 ) -> Result<Vec<(MemberId, Placed)>, Damaged> {
-    let writers = post::writers_beside(disk, &backup)?;
     let place = |member| {
         let (tenure, next_seq) = (tenure(member, &backup)?, next_number(member, &backup)?);
-        Ok((member, post::Place { goes_live: may_be_live && !writers.contains(&member), tenure, next_seq }))
+        Ok((member, post::Place { may_send: may_be_live, tenure, next_seq }))
     };
-    let mut places = post::owners(&backup)?.into_iter().map(place).collect::<Result<BTreeMap<_, _>, _>>()?;
+    let places = post::owners(&backup)?.into_iter().map(place).collect::<Result<BTreeMap<_, _>, _>>()?;
     let placed = wallets::add(disk, &mut backup, may_be_live)?;
-    for (member, _) in placed.iter().filter(|(_, placed)| matches!(placed, Placed::Shelved(_))) {
-        places.entry(*member).or_default().goes_live = false;
-    }
     post::add_backup(disk, &backup, |member| places.get(&member).copied().unwrap_or_default())?;
     let unit_of = |key| match Fate::of_row(key).restore {
         Restore::Whole(unit) => Some(unit),

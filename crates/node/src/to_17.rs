@@ -3,10 +3,14 @@
 
 mod new_fields;
 
+mod texts;
+
 use harrow_base::disk::Rewrite;
 
 /// They run in this order.
 pub const REWRITES: &[Rewrite] = &[
     // One on each line.
     new_fields::append,
+    texts::withdraw_first_tenure,
+    texts::note_sure_tenures,
 ];

@@ -38,8 +38,15 @@ pub enum Heard {
     /// We have turned to a life, so parcels that could not be read before are worth another try.
     Turned,
     Challenge(u32),
-    /// Texts of ours were overtaken, and the conversation must begin a new life.
-    Overtaken,
+}
+
+/// What a conversation begins from, whenever in a run it is opened.
+#[derive(Clone, Copy)]
+pub struct Outset {
+    pub life: Life,
+    pub started: Time,
+    /// That of its first challenge.
+    pub nonce: u32,
 }
 
 struct Envelope {
@@ -57,7 +64,10 @@ impl Envelope {
         let class = match message {
             Message::Ack(_) => Class::Ack,
             Message::Probe { .. } | Message::Report { .. } | Message::Refused(..) => Class::Query,
-            Message::Text { .. } | Message::Challenge { .. } | Message::Proof { .. } => Class::Plain,
+            Message::Text { .. }
+            | Message::Challenge { .. }
+            | Message::Proof { .. }
+            | Message::Follows { .. } => Class::Plain,
         };
         Parcel { to: self.to, urgency, class, purpose, bytes: out.finish() }
     }
@@ -77,9 +87,8 @@ impl Conversation {
         charter: &Charter,
         secret: &Secret,
         pair: Pair,
-        life: Life,
+        Outset { life, started, nonce }: Outset,
         tenancy: Tenancy,
-        started: Time,
         load: Load,
     ) -> Self {
         let handset = |member: MemberId| charter.member(member).handset;
@@ -98,7 +107,7 @@ impl Conversation {
         let pace = Pace::new(apart, km, load);
         Self {
             outgoing: Outgoing::new(pair, life, tenancy, pace),
-            incoming: Incoming::new(pair, life, tenancy.tenure(), started, pace),
+            incoming: Incoming::new(pair, life, tenancy.tenure(), started, nonce, pace),
             is_real: false,
             apart,
             km,
@@ -137,6 +146,7 @@ impl Conversation {
             expected: self.incoming.expected(),
             tenure: self.incoming.expected_tenure(),
             highest: self.incoming.reached.highest(),
+            latest: self.incoming.reached.latest(),
             authors: &self.incoming.authors(),
             sent: self.outgoing.sent(),
             nonce: self.incoming.nonce(),
@@ -175,14 +185,15 @@ impl Conversation {
                 }
             }
             Message::Report { ack, wanted } => {
-                if self.outgoing.handle_report(now, ack.position, wanted, effects) {
-                    return Ok(Heard::Overtaken);
-                }
+                self.outgoing.handle_report(now, ack.position, wanted, effects)
             }
             Message::Refused(ack, refusal) => {
-                if self.outgoing.handle_refusal(now, ack.position, refusal, effects) {
-                    return Ok(Heard::Overtaken);
+                if let Some(answer) = self.outgoing.handle_refusal(now, ack.position, refusal, effects) {
+                    self.say(&answer, effects);
                 }
+            }
+            Message::Follows { at, latest } => {
+                self.incoming.handle_follows(now, at.position, latest, effects)
             }
             Message::Challenge { nonce } => return Ok(Heard::Challenge(nonce)),
             Message::Proof { lineage, unacked, standing, .. } => {
@@ -199,7 +210,7 @@ impl Conversation {
         Ok(Heard::Nothing)
     }
 
-    /// Sends a challenge or a proof. A text is waiting on either.
+    /// Sends a challenge, a proof or an answer. A text is waiting on it.
     pub fn say(&self, message: &Message, effects: &mut Effects) {
         effects.parcels.push(self.envelope.parcel(message, &[], Urgency::Text, Purpose::Upkeep));
     }
@@ -212,6 +223,7 @@ impl Conversation {
         dice: &mut Dice,
         effects: &mut Effects,
     ) {
+        self.outgoing.renew_if_spent(now, dice, effects);
         while let Some(text) = self.outgoing.poll_departure(now, date) {
             // An ack for a life that has ended makes its text unreadable, so a second try carries none.
             let (ack, purpose) = if text.is_first {
@@ -228,7 +240,7 @@ impl Conversation {
                 waited_min: text.waited_min,
             };
             let parcel =
-                self.envelope.parcel(&message, &compress(text.body, language), Urgency::Text, purpose);
+                self.envelope.parcel(&message, &compress(&text.body, language), Urgency::Text, purpose);
             text.parcel.clone_from(&parcel.bytes);
             effects.parcels.push(parcel);
         }

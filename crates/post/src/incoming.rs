@@ -5,10 +5,10 @@
 //!    one that follows the latest text on the disk, so that a false age cannot disorder an inbox.
 //! 2. It takes that life's texts strictly in order, passing over only those that the sender has had an ack
 //!    for and those that [`Reached`] shows were stored before. It takes none that may be older than one it has
-//!    stored, and tells the sender why.
+//!    stored, and tells the sender why. Where it cannot tell, it asks.
 //! 3. It acknowledges only what lies behind it, and names the life, so an ack cannot fit another text.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
@@ -17,9 +17,10 @@ use harrow_charter::{Tenancy, Tenure, Urgency};
 use rand::Rng;
 
 use crate::Effects;
+use crate::keys::Keys;
 use crate::lineage::{Life, Lineage, Origin, Run, Standing};
 use crate::pace::{LATE_ARRIVAL, Pace, REPEAT_GAP};
-use crate::reached::{Reached, Refusal};
+use crate::reached::{Candidate, Reached, Refusal};
 use crate::store::{IdempotencyKey, KEYS_STORED, Pair, REACHED};
 use crate::wire::{Chain, Mark, Message, Unacked, WINDOW};
 
@@ -47,13 +48,17 @@ pub struct Incoming {
     /// The keys of repeats whose sender has forgotten that it withdrew them. The post answers these in that write too.
     pub withdrawn: Vec<IdempotencyKey>,
     pub reached: Reached,
-    pub keys: BTreeSet<IdempotencyKey>,
+    pub keys: Keys,
     /// The recipient's own, unless it is taking its account over.
     tenure: Option<Tenure>,
     listening: Option<Listening>,
     /// When the handset started, or last turned to a life.
     turned_at: Time,
+    /// When the handset started, or last stored a text.
+    stored_at: Time,
     nonce: Option<u32>,
+    /// Whether the nonce has been sent.
+    is_challenging: bool,
     challenged_at: Option<Time>,
     challenge_due: Option<Time>,
     next_report: Time,
@@ -65,6 +70,8 @@ struct Listening {
     lineage: Lineage,
     standing: Standing,
     next: u64,
+    /// The text that the sender has said that the next one follows.
+    follows: Option<Run>,
     /// The end of what the sender is known to have sent.
     sent: u64,
     /// Texts that came before their turn: less than a window of them.
@@ -83,6 +90,7 @@ impl Listening {
             lineage,
             standing,
             next: 0,
+            follows: None,
             sent: 0,
             early,
             acked_promptly: 0,
@@ -103,9 +111,11 @@ impl Listening {
     }
 
     /// Only the text itself can show that it is no repeat of one that has been stored.
-    fn refusal(&self, reached: &Reached, keys: &BTreeSet<IdempotencyKey>) -> Option<Refusal> {
-        self.early.get(&self.next).filter(|it| !it.key.is_some_and(|key| keys.contains(&key)))?;
-        reached.refusal(&self.lineage, &self.standing, self.next)
+    fn refusal(&self, reached: &Reached, keys: &Keys, quiet: Duration) -> Option<Refusal> {
+        self.early.get(&self.next).filter(|it| !it.key.is_some_and(|key| keys.contains(key)))?;
+        let Self { lineage, standing, next, follows, .. } = self;
+        let text = Candidate { lineage, standing, position: *next, follows: *follows };
+        reached.refusal(keys, &text, quiet.as_secs().try_into().unwrap_or(u32::MAX))
     }
 
     /// Whether the sender's window may soon close for want of an ack.
@@ -120,18 +130,28 @@ impl Listening {
 
 impl Incoming {
     /// A handset in its founding life has heard nothing yet, so it can listen to a founding life unasked.
-    pub fn new(pair: Pair, life: Life, tenure: Option<Tenure>, started: Time, pace: Pace) -> Self {
+    /// `nonce` is that of its first challenge.
+    pub fn new(
+        pair: Pair,
+        life: Life,
+        tenure: Option<Tenure>,
+        started: Time,
+        nonce: u32,
+        pace: Pace,
+    ) -> Self {
         Self {
             pair,
             arrived: Vec::new(),
             withdrawn: Vec::new(),
             reached: Reached::default(),
-            keys: BTreeSet::new(),
+            keys: Keys::default(),
             tenure,
             listening: (life == Life::FOUNDING)
                 .then(|| Listening::new(Lineage::FOUNDING, Standing::default())),
             turned_at: started,
-            nonce: None,
+            stored_at: started,
+            nonce: Some(nonce),
+            is_challenging: false,
             challenged_at: None,
             challenge_due: None,
             next_report: Time::ZERO,
@@ -143,8 +163,14 @@ impl Incoming {
     pub fn handle_tenancy(&mut self, now: Time, tenancy: Tenancy) {
         self.tenure = tenancy.tenure();
         if tenancy == Tenancy::StoodDown {
-            (self.listening, self.nonce, self.challenge_due, self.turned_at) = (None, None, None, now);
+            self.listening = None;
+            self.note_turn(now);
         }
+    }
+
+    /// No proof from before now counts.
+    fn note_turn(&mut self, now: Time) {
+        (self.turned_at, self.nonce, self.is_challenging, self.challenge_due) = (now, None, false, None);
     }
 
     pub fn expected(&self) -> Option<Mark> {
@@ -197,7 +223,7 @@ impl Incoming {
     }
 
     fn turn(&mut self, now: Time, lineage: Lineage, standing: Standing) -> &mut Listening {
-        (self.turned_at, self.nonce, self.challenge_due) = (now, None, None);
+        self.note_turn(now);
         let same_life = self.listening.take().filter(|listening| listening.lineage.life == lineage.life);
         self.listening.insert(match same_life {
             Some(listening) => Listening { lineage, standing, ..listening },
@@ -207,7 +233,7 @@ impl Incoming {
 
     /// Texts come in bursts, and one challenge serves them all. If it is lost, the sender's probe draws the next.
     pub fn may_challenge(&self, now: Time, is_early_text: bool) -> bool {
-        let gap = if is_early_text && self.nonce.is_some() { self.pace.probe_wait(1) } else { REPEAT_GAP };
+        let gap = if is_early_text && self.is_challenging { self.pace.probe_wait(1) } else { REPEAT_GAP };
         self.challenged_at.is_none_or(|at| now.since(at) >= gap)
             && !(is_early_text && self.challenge_due.is_some())
     }
@@ -219,7 +245,7 @@ impl Incoming {
     /// The nonce stays the same until it is answered, so that a slow proof still counts.
     pub fn poll_challenge(&mut self, now: Time, dice: &mut Dice) -> Option<Message> {
         self.challenge_due.take_if(|due| *due <= now)?;
-        self.challenged_at = Some(now);
+        (self.challenged_at, self.is_challenging) = (Some(now), true);
         Some(Message::Challenge { nonce: *self.nonce.get_or_insert_with(|| dice.random()) })
     }
 
@@ -254,6 +280,14 @@ impl Incoming {
         listening.report_by(due.max(self.next_report));
     }
 
+    /// The sender says that its text at `position` follows the one that `latest` ends with.
+    pub fn handle_follows(&mut self, now: Time, position: u64, latest: Run, effects: &mut Effects) {
+        if let Some(listening) = self.listening.as_mut().filter(|it| position <= it.next) {
+            listening.follows = Some(latest);
+            self.store_in_order(now, effects);
+        }
+    }
+
     pub fn handle_text(&mut self, now: Time, position: u64, letter: Letter, effects: &mut Effects) {
         let is_awaited = |it: &&mut Listening| (it.next..it.next + WINDOW).contains(&position);
         let Some(listening) = self.listening.as_mut().filter(is_awaited) else {
@@ -275,7 +309,7 @@ impl Incoming {
         loop {
             listening.next = self.reached.first_new(&listening.lineage, listening.next);
             let Some(run) = listening.lineage.run_at(listening.next) else { break };
-            if let Some(refusal) = listening.refusal(&self.reached, &self.keys) {
+            if let Some(refusal) = listening.refusal(&self.reached, &self.keys, now.since(self.stored_at)) {
                 tracing::debug!(pair = ?self.pair, position = listening.next, ?refusal, "a text is refused");
                 listening.report_by(now.max(self.next_report));
                 break;
@@ -284,18 +318,21 @@ impl Incoming {
                 break;
             };
             let origin = Origin { author: run.life, position: listening.next };
+            let at_least = listening.standing.tenure_at(origin.position).unwrap_or_default();
             // A repeat was first written at some earlier time, so it leaves the record of their order as it is.
-            if !key.is_some_and(|key| self.keys.contains(&key)) {
+            if !key.is_some_and(|key| self.keys.contains(key)) {
                 let tenure = listening.standing.tenure_at_most(origin.position).max(self.reached.highest());
                 self.reached.note(&listening.lineage, origin.position, tenure, self.tenure);
                 let late_by = age.map(|age| age + now.since(heard_at)).filter(|&it| it >= LATE_ARRIVAL);
                 self.arrived.push(Arrival { origin, tenure, body, late_by });
-                has_stored = true;
+                (has_stored, self.stored_at) = (true, now);
             }
             if let Some(key) = key {
-                self.withdrawn.extend(self.keys.contains(&key.withdrawal()).then_some(key));
-                self.keys.insert(key);
-                KEYS_STORED.put(&mut effects.writes, &(self.pair, origin), &key);
+                self.withdrawn.extend(self.keys.contains(key.withdrawal()).then_some(key));
+                self.keys.note(origin, key, at_least);
+                KEYS_STORED.put(&mut effects.writes, &(self.pair, origin), &(key, at_least));
+            } else {
+                self.reached.note_surely(at_least);
             }
             listening.next += 1;
             has_advanced = true;
@@ -325,7 +362,7 @@ impl Incoming {
             self.next_report = now + REPEAT_GAP;
             let wanted = listening.wanted();
             let is_prompt = core::mem::take(&mut listening.pressed) || wanted != 0;
-            if let Some(refusal) = listening.refusal(&self.reached, &self.keys) {
+            if let Some(refusal) = listening.refusal(&self.reached, &self.keys, now.since(self.stored_at)) {
                 (Message::Refused(listening.mark(), refusal), true)
             } else {
                 (Message::Report { ack: listening.mark(), wanted }, is_prompt)

@@ -10,6 +10,7 @@ extern crate alloc;
 mod conversation;
 mod inbox;
 mod incoming;
+mod keys;
 mod lineage;
 mod outgoing;
 mod pace;
@@ -98,9 +99,9 @@ pub struct OutboxEntry {
     /// It has been handed to the mesh, and has not come back stranded or been reported missing.
     pub on_its_way: bool,
     pub delivered: bool,
-    /// It will not be sent: the recipient has stored a later text, or one before it is lost, or it waited in an added backup.
+    /// It will not be sent: the recipient has stored a later text, or every copy of one before it is lost.
     pub overtaken: bool,
-    /// It may be older than a text that the recipient has, so it waits to be [confirmed](Post::confirm).
+    /// It or one before it may be older than a text that the recipient has, so it waits to be [confirmed](Post::confirm).
     pub held: bool,
     /// Its recipient has left the exchange without acknowledging it. It is given up after a few more tries.
     pub recipient_left: bool,

@@ -43,8 +43,20 @@ pub struct Run {
     pub end: u64,
 }
 
+/// The runs of an outbox whose texts had these authors.
+pub fn runs_of(authors: impl Iterator<Item = Life>) -> Vec<Run> {
+    let mut runs: Vec<Run> = Vec::new();
+    for (author, end) in authors.zip(1..) {
+        match runs.last_mut() {
+            Some(run) if run.life == author => run.end = end,
+            _ => runs.push(Run { life: author, end }),
+        }
+    }
+    runs
+}
+
 /// How many runs a lineage names on each side of the first unacknowledged text. Each costs 5 bytes of a
-/// proof. Those behind it matter only to a recipient that has lost its disk.
+/// proof. A recipient that needs more asks for it.
 pub const RUNS_EACH_WAY_MAX: usize = 16;
 
 /// Which life wrote which of the texts in a sender's outbox.
@@ -62,13 +74,7 @@ impl Lineage {
 
     /// The lineage of an outbox whose texts had these `authors`, and whose first `acked` are acknowledged.
     pub fn of(life: Life, authors: impl Iterator<Item = Life>, acked: u64) -> Self {
-        let mut earlier: Vec<Run> = Vec::new();
-        for (author, end) in authors.take_while(|&author| author != life).zip(1..) {
-            match earlier.last_mut() {
-                Some(run) if run.life == author => run.end = end,
-                _ => earlier.push(Run { life: author, end }),
-            }
-        }
+        let mut earlier = runs_of(authors.take_while(|&author| author != life));
         let behind = earlier.partition_point(|run| run.end <= acked);
         let complete = earlier.len() - behind <= RUNS_EACH_WAY_MAX;
         earlier.truncate(behind + RUNS_EACH_WAY_MAX);
@@ -108,7 +114,7 @@ impl Standing {
         self.earlier.iter().find(|(end, _)| position < *end).map_or(Some(self.tenure), |(_, tenure)| *tenure)
     }
 
-    /// A text with no tenure was written before the next that has one, and must not come to outrank that.
+    /// A text with no tenure was written before the next that has one.
     pub fn tenure_at_most(&self, position: u64) -> Tenure {
         let mut from_there = self.earlier.iter().filter(|(end, _)| position < *end);
         from_there.find_map(|(_, tenure)| *tenure).unwrap_or(self.tenure)

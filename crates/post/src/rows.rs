@@ -4,6 +4,8 @@
 mod blocks;
 mod salvage;
 mod sent;
+mod spare;
+mod unsent;
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -14,9 +16,10 @@ use harrow_charter::MemberId;
 
 pub use self::blocks::{Place, add_backup};
 pub use self::salvage::trim;
+pub use self::spare::Spare;
 use crate::store::{
     ACKED, ARRIVED, DELIVERED_AS_REPEAT, INBOX, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED, SET_ASIDE,
-    UNORDERED, WRITTEN_AFTER, Written,
+    UNORDERED, UNSENT, WRITTEN_AFTER, Written,
 };
 
 /// Picks the rows that hold one member's texts, and the inbox's count. It must be shown a disk's rows in their order.
@@ -41,6 +44,7 @@ impl Sieve {
             || ACKED.read(key, value)?.is_some_and(|(pair, _)| is_own(pair))
             || UNORDERED.read(key, value)?.is_some_and(|((pair, _), ())| is_own(pair))
             || SET_ASIDE.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
+            || UNSENT.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
             || DELIVERED_AS_REPEAT.read(key, value)?.is_some_and(|((pair, _), ())| is_own(pair))
             || KEYS_SENT.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
             || KEYS_STORED.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
@@ -55,17 +59,6 @@ pub fn owners(disk: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
     let writers = OUTBOX.rows(disk).map(|row| row.map(|((pair, _), _)| pair.own));
     let writers = writers.chain(SET_ASIDE.rows(disk).map(|row| row.map(|((pair, _), _)| pair.own)));
     writers.chain(INBOX.rows(disk).map(|row| row.map(|(_, stored)| stored.pair.own))).collect()
-}
-
-/// The members who have written a text on this disk that neither this backup has, nor an earlier one has brought.
-pub fn writers_beside(disk: &Disk, backup: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
-    let is_new = |&(key, value): &(&[u8], &[u8])| backup.get(key) != Some(value);
-    let rows = disk
-        .iter_from(&[OUTBOX.prefix])
-        .filter(is_new)
-        .map_while(|(key, it)| OUTBOX.read(key, it).transpose());
-    let own = rows.filter(|row| !row.as_ref().is_ok_and(|(_, written)| written.block.is_some()));
-    own.map(|row| row.map(|((pair, _), _)| pair.own)).collect()
 }
 
 /// Those of all the sent texts.

@@ -26,8 +26,9 @@ impl Held {
     }
 }
 
-#[derive(Default)]
 pub struct Strangers {
+    /// Drawn at each start.
+    secret: [u8; 32],
     held: VecDeque<(Pair, Held)>,
     conversations: VecDeque<Pair>,
     /// When the answers so far would all have left, had each waited its turn.
@@ -35,6 +36,23 @@ pub struct Strangers {
 }
 
 impl Strangers {
+    pub fn new(secret: [u8; 32]) -> Self {
+        Self { secret, held: VecDeque::new(), conversations: VecDeque::new(), answered_until: Time::ZERO }
+    }
+
+    /// The nonce of a conversation's first challenge. Like a SYN cookie it takes no memory, so a proof can be read though
+    /// the conversation that asked for it has been dropped. One that has read a proof is never dropped, so none counts twice.
+    pub fn first_nonce(&self, Pair { own, peer }: Pair) -> u32 {
+        let (mut hasher, mut nonce) = (blake3::Hasher::new_keyed(&self.secret), [0; 4]);
+        hasher.update(&own.0.to_le_bytes()).update(&peer.0.to_le_bytes()).finalize_xof().fill(&mut nonce);
+        u32::from_le_bytes(nonce)
+    }
+
+    /// No proof that was asked for until now may count.
+    pub fn rekey(&mut self, secret: [u8; 32]) {
+        self.secret = secret;
+    }
+
     /// Keeps a parcel until its sender has proved its life, which saves sending it twice.
     pub fn hold(&mut self, now: Time, pair: Pair, bytes: &[u8], age: Option<Duration>) {
         if self.held.len() == PARCELS_HELD_MAX {

@@ -8,7 +8,7 @@ use harrow_charter::Tenure;
 use serde::Serialize;
 
 use crate::lineage::{Life, Lineage, RUNS_EACH_WAY_MAX, Run, Standing};
-use crate::reached::Refusal;
+use crate::reached::{Latest, Refusal};
 use crate::store::IdempotencyKey;
 
 /// How many texts of a conversation may be on their way unacknowledged.
@@ -21,8 +21,11 @@ const NUMBER_ORDER: u32 = 2;
 const WAIT_ORDER: u32 = 6;
 /// In place of a report's wanted texts, which have a bit for each place in the window.
 const OVERTAKEN: u64 = 1 << WINDOW;
-const FORKED: u64 = OVERTAKEN + 1;
+const UNORDERED: u64 = OVERTAKEN + 1;
 const REPLACED: u64 = OVERTAKEN + 2;
+const FOLLOWS: u64 = OVERTAKEN + 3;
+const OUTRANKED: u64 = OVERTAKEN + 4;
+const SECONDS_ORDER: u32 = 12;
 
 /// A position in the outbox as one life of the sender has it. It stands for one text, or for all before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -74,6 +77,8 @@ pub enum Message {
     Proof { nonce: u32, lineage: Lineage, unacked: Unacked, standing: Standing },
     /// An ack, and "I will not take the next."
     Refused(Mark, Refusal),
+    /// The answer to a refusal that asks: "This text was written after your latest."
+    Follows { at: Mark, latest: Run },
 }
 
 /// What the reader of a message already knows.
@@ -85,6 +90,8 @@ pub struct Context<'a> {
     pub tenure: Tenure,
     /// That of the latest text. A life of any other tenure cannot be read until it has given a proof.
     pub highest: Tenure,
+    /// The run that the latest text ends.
+    pub latest: Option<Run>,
     /// What it knows of who wrote the other side's texts.
     pub authors: &'a [Run],
     /// The end of what it has sent itself.
@@ -156,12 +163,25 @@ impl Message {
                 out.number(ack.position, NUMBER_ORDER);
                 match refusal {
                     Refusal::Overtaken => out.number(OVERTAKEN, 0),
-                    Refusal::Forked => out.number(FORKED, 0),
+                    Refusal::Outranked { stored_s_ago } => {
+                        out.number(OUTRANKED, 0);
+                        out.number((*stored_s_ago).into(), SECONDS_ORDER);
+                    }
+                    Refusal::Unordered(latest) => {
+                        out.number(UNORDERED, 0);
+                        out.flag(latest.is_some());
+                        latest.inspect(|it| it.emit(out));
+                    }
                     Refusal::Replaced(tenure) => {
                         out.number(REPLACED, 0);
                         emit_tenure(*tenure, out);
                     }
                 }
+            }
+            Self::Follows { at, latest: _ } => {
+                out.fixed(0b11101, 5);
+                out.number(at.position, NUMBER_ORDER);
+                out.number(FOLLOWS, 0);
             }
             Self::Challenge { nonce } => {
                 out.fixed(0b1111000, 7);
@@ -212,7 +232,17 @@ impl Message {
                 let ack = Mark { position: parse_position(input)?, ..context.sent };
                 match input.number(0)? {
                     OVERTAKEN => Self::Refused(ack, Refusal::Overtaken),
-                    FORKED => Self::Refused(ack, Refusal::Forked),
+                    OUTRANKED => {
+                        Self::Refused(ack, Refusal::Outranked { stored_s_ago: input.small(SECONDS_ORDER)? })
+                    }
+                    UNORDERED => {
+                        let latest = input.flag()?.then(|| Latest::parse(input)).transpose()?;
+                        Self::Refused(ack, Refusal::Unordered(latest))
+                    }
+                    FOLLOWS => {
+                        let (expected, latest) = context.expected.zip(context.latest).ok_or(Malformed)?;
+                        Self::Follows { at: Mark { position: ack.position, ..expected }, latest }
+                    }
                     REPLACED => Self::Refused(ack, Refusal::Replaced(parse_tenure(input)?)),
                     wanted => Self::Report { ack, wanted: wanted.try_into().map_err(|_| Malformed)? },
                 }
@@ -288,6 +318,19 @@ impl Unacked {
     fn parse(input: &mut Reader) -> Result<Self, Malformed> {
         let (first, count) = (parse_position(input)?, u64::from(input.small::<u8>(0)?) + 1);
         if count <= WINDOW { Ok(Self { first, count }) } else { Err(Malformed) }
+    }
+}
+
+impl Latest {
+    fn emit(self, out: &mut Writer) {
+        out.fixed(self.run.life.0.into(), 32);
+        out.number(self.run.end, NUMBER_ORDER);
+        out.number(self.stored_s_ago.into(), SECONDS_ORDER);
+    }
+
+    fn parse(input: &mut Reader) -> Result<Self, Malformed> {
+        let run = Run { life: Life(input.fixed(32)? as u32), end: parse_position(input)? };
+        Ok(Self { run, stored_s_ago: input.small(SECONDS_ORDER)? })
     }
 }
 

@@ -4,7 +4,7 @@ mod valley;
 
 use harrow_base::RequestId;
 use harrow_charter::{Tenancy, Tenure};
-use harrow_post::{Folder, Text, TextError};
+use harrow_post::{Folder, IdempotencyKey, Text, TextError};
 use valley::{ANN, Ages, BOB, Valley};
 
 const HOUR: u64 = 3600;
@@ -113,18 +113,24 @@ fn a_repeat_overtakes_no_text() {
 }
 
 #[test]
-fn but_one_whose_first_try_never_arrived_is_a_later_text() {
-    for mut valley in valleys() {
-        send(&mut valley, "Hello");
-        ["Eggs", "Milk"].into_iter().for_each(|body| valley.write_or_repeat(ANN, BOB, body));
-        valley.take_air();
-        valley.back_up(ANN);
-        valley.go_blank(ANN);
-        valley.write_or_repeat(ANN, BOB, "Eggs");
-        valley.run(HOUR);
-        valley.restore(ANN);
-        assert_eq!(sent(&mut valley), ["Hello", "Eggs", "!Milk"]);
-        assert_eq!(valley.inbox(BOB), ["Hello", "Eggs"]);
+fn repeats_whose_first_tries_never_arrived_overtake_no_text_that_was_written_behind_those() {
+    let comebacks = [Valley::restore, Valley::add_backup];
+    for (come_back, waits) in comebacks.into_iter().flat_map(|it| [(it, 0), (it, HOUR)]) {
+        for mut valley in valleys() {
+            send(&mut valley, "Hello");
+            valley.answers_for_members = false;
+            ["Eggs", "Ham", "Milk"].into_iter().for_each(|body| valley.write_or_repeat(ANN, BOB, body));
+            valley.take_air();
+            valley.back_up(ANN);
+            valley.go_blank(ANN);
+            ["Eggs", "Ham"].into_iter().for_each(|body| valley.write_or_repeat(ANN, BOB, body));
+            (waits > 0).then(|| valley.run(waits));
+            valley.take_air();
+            come_back(&mut valley, ANN);
+            valley.take_over(ANN);
+            assert_eq!(sent(&mut valley), ["Hello", "Eggs", "Ham", "Milk"]);
+            assert_eq!(valley.inbox(BOB), ["Hello", "Eggs", "Ham", "Milk"]);
+        }
     }
 }
 
@@ -288,8 +294,7 @@ fn a_text_with_no_tenure_does_not_overtake_the_next_after_a_second_takeover() {
 
 /// A proof names only so many lives, so the reader cannot see the tenure of the next text that has one.
 #[test]
-#[should_panic(expected = "a text was given up")]
-fn nor_after_twenty_restarts_in_one_takeover() {
+fn no_text_is_given_up_nor_after_twenty_restarts_in_one_takeover() {
     let bodies = Vec::from_iter((0..=20).map(|it| format!("Text {it}")));
     for mut valley in valleys() {
         valley.go_blank(ANN);
@@ -305,24 +310,71 @@ fn nor_after_twenty_restarts_in_one_takeover() {
     }
 }
 
-/// She set this handset up out of reach, wrote on it, and lost it. It was still on when another had replaced it.
+/// Her spare is set up out of reach. Another replacement has a text stored, before or after she writes on the spare.
+fn write_on_a_second_replacement(valley: &mut Valley, is_written_first: bool) {
+    valley.answers_for_members = false;
+    valley.swap_with_spare(ANN);
+    valley.set_tenancy(ANN, Tenancy::TakingOver);
+    is_written_first.then(|| valley.write(ANN, BOB, "On the spare"));
+    valley.swap_with_spare(ANN);
+    valley.go_blank(ANN);
+    send(valley, "On the other");
+    valley.swap_with_spare(ANN);
+    (!is_written_first).then(|| valley.write(ANN, BOB, "On the spare"));
+    valley.pass_takeover(ANN);
+    valley.take_over(ANN);
+    send(valley, "After its takeover");
+}
+
 #[test]
-fn so_is_one_from_before_the_handset_learned_of_that_replacement_and_a_later_text_is_not() {
-    for (mut valley, is_later) in valleys().into_iter().chain(valleys()).zip([false, true, true, false]) {
+fn the_first_text_on_a_second_replacement_arrives_unasked() {
+    for mut valley in valleys() {
+        write_on_a_second_replacement(&mut valley, false);
+        assert_eq!(shown(&mut valley), ["On the other", "On the spare", "After its takeover"]);
+    }
+}
+
+#[test]
+fn a_text_is_held_if_another_replacement_has_come_and_gone_since_it_was_written() {
+    for mut valley in valleys() {
+        write_on_a_second_replacement(&mut valley, true);
+        assert_eq!(Vec::from_iter(valley.post(ANN).held()), [RequestId(0), RequestId(2)]);
+        assert_eq!(valley.inbox(BOB), ["On the other"]);
+    }
+}
+
+#[test]
+fn a_reader_who_gets_deleted_texts_back_from_a_backup_holds_up_no_text() {
+    for mut valley in valleys() {
         valley.answers_for_members = false;
+        send(&mut valley, "One");
+        valley.back_up(BOB);
         valley.go_blank(ANN);
-        send(&mut valley, "Not at noon");
-        valley.go_blank(ANN);
-        valley.set_tenancy(ANN, Tenancy::TakingOver);
-        is_later.then(|| valley.pass_takeover(ANN));
-        valley.write(ANN, BOB, "Meet at noon");
-        (!is_later).then(|| valley.pass_takeover(ANN));
-        valley.take_over(ANN);
-        valley.run(HOUR);
-        assert_eq!(valley.post(ANN).outbox()[0].held, !is_later);
-        assert_eq!(valley.inbox(BOB).len(), 1 + usize::from(is_later));
-        valley.confirm(ANN, RequestId(1));
-        assert_eq!(shown(&mut valley), ["Not at noon", "Meet at noon"]);
+        send(&mut valley, "Two");
+        valley.move_texts(BOB, Folder::Deleted, &[0, 1], &[]);
+        valley.add_backup(BOB);
+        valley.write(ANN, BOB, "Three");
+        valley.take_air();
+        valley.restart(ANN);
+        assert_eq!(shown(&mut valley), ["One", "Three"]);
+    }
+}
+
+#[test]
+fn a_sound_writers_text_arrives_unasked_however_old_its_readers_backup_is() {
+    for mut valley in valleys() {
+        valley.answers_for_members = false;
+        for night in 0..40 {
+            send(&mut valley, &format!("Good morning {night}"));
+            (night == 0).then(|| valley.back_up(BOB));
+            valley.restart(ANN);
+        }
+        valley.write(ANN, BOB, "The vet comes on Friday");
+        valley.take_air();
+        valley.restart(ANN);
+        valley.restore(BOB);
+        valley.take_over(BOB);
+        assert_eq!(shown(&mut valley), ["Good morning 0", "The vet comes on Friday"]);
     }
 }
 
@@ -339,6 +391,23 @@ fn a_text_that_is_written_on_an_old_image_arrives_once_it_is_confirmed_and_an_ol
         restarts.then(|| valley.restart(ANN));
         assert_eq!(sent(&mut valley), ["!Old", "New"]);
         assert_eq!(valley.inbox(BOB), ["Blank", "New"]);
+    }
+}
+
+#[test]
+fn a_text_that_is_written_on_an_old_image_is_not_given_up_when_its_member_takes_the_account_back() {
+    for mut valley in valleys() {
+        valley.answers_for_members = false;
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        send(&mut valley, "Blank");
+        valley.restore(ANN);
+        send(&mut valley, "New");
+        valley.take_over(ANN);
+        valley.run(HOUR);
+        assert!(valley.post(ANN).outbox()[0].held);
+        valley.confirm(ANN, RequestId(1));
+        assert_eq!(shown(&mut valley), ["Blank", "New"]);
     }
 }
 
@@ -368,18 +437,53 @@ fn a_text_that_nothing_orders_is_held_until_it_is_confirmed() {
 }
 
 #[test]
-fn or_until_a_later_one_is_confirmed_or_written() {
+fn a_held_text_goes_back_only_once_a_later_one_that_was_confirmed_has_been_stored() {
     for mut valley in valleys() {
         let held = fork_one_tenure(&mut valley);
         valley.confirm(ANN, RequestId(held.0 + 1));
+        valley.take_air();
+        valley.restart(ANN);
+        assert!(valley.post(ANN).outbox().iter().all(|it| !it.overtaken && !it.delivered));
         assert_eq!(sent(&mut valley), ["!Another", "Behind it"]);
         assert_eq!(valley.inbox(BOB), ["One copy", "Behind it"]);
     }
+}
+
+#[test]
+fn a_new_text_waits_behind_those_that_are_held_and_gives_none_up() {
     for mut valley in valleys() {
-        fork_one_tenure(&mut valley);
+        let held = fork_one_tenure(&mut valley);
         send(&mut valley, "New");
-        assert_eq!(sent(&mut valley), ["!Another", "!Behind it", "New"]);
-        assert_eq!(valley.inbox(BOB), ["One copy", "New"]);
+        assert_eq!(valley.post(ANN).held().count(), 3);
+        valley.confirm(ANN, held);
+        assert_eq!(shown(&mut valley), ["One copy", "Another", "Behind it", "New"]);
+    }
+}
+
+#[test]
+fn an_automatic_reminder_gives_up_no_held_text() {
+    for mut valley in valleys() {
+        let held = fork_one_tenure(&mut valley);
+        let key = IdempotencyKey::of(RequestId(90), "Please pay");
+        for (id, key) in [(91, key.withdrawal()), (90, key)] {
+            let (now, text) = (valley.now, Text { sender: BOB, recipient: ANN, body: id.to_string() });
+            valley.post(BOB).write_with(now, RequestId(id), text, Some(key)).unwrap();
+        }
+        valley.carry_unchecked(HOUR);
+        let outbox = valley.post(ANN).outbox();
+        assert_eq!(Vec::from_iter(outbox.iter().map(|it| it.held)), [true; 3]);
+        assert_eq!(outbox[0].request, held);
+    }
+}
+
+#[test]
+fn a_confirmed_text_is_not_held_again_by_a_restart() {
+    for mut valley in valleys() {
+        let held = fork_one_tenure(&mut valley);
+        valley.confirm(ANN, held);
+        valley.take_air();
+        valley.restart(ANN);
+        assert_eq!(shown(&mut valley), ["One copy", "Another", "Behind it"]);
     }
 }
 
@@ -443,9 +547,9 @@ fn sent(valley: &mut Valley) -> Vec<String> {
 }
 
 #[test]
-fn a_backup_that_is_added_after_a_new_text_brings_each_of_its_own_with_the_end_that_it_knew() {
+fn a_backup_that_is_added_after_a_new_text_brings_each_of_its_own_with_its_true_end() {
     // How far "One" had got when the backup was saved, and when the handset was lost.
-    for (saved_s, lost_s, one) in [(HOUR, 0, "One"), (0, HOUR, "!One"), (0, 0, "!One")] {
+    for (saved_s, lost_s, one) in [(HOUR, 0, "One"), (0, HOUR, "One"), (0, 0, "!One")] {
         for mut valley in valleys() {
             let run = |valley: &mut Valley, seconds| (seconds > 0).then(|| valley.run(seconds));
             send(&mut valley, "Hello");
@@ -473,17 +577,40 @@ fn a_backup_that_is_added_after_a_new_text_brings_each_of_its_own_with_the_end_t
     }
 }
 
+/// Ann's backup has two texts that wait, from two starts, behind one that has arrived. A blank handset takes its place.
+fn lose_a_handset_with_waiting_texts(valley: &mut Valley) {
+    send(valley, "Hello");
+    for body in ["One", "Two"] {
+        valley.restart(ANN);
+        valley.write(ANN, BOB, body);
+    }
+    valley.take_air();
+    valley.back_up(ANN);
+    valley.go_blank(ANN);
+    valley.answers_for_members = false;
+}
+
 #[test]
-fn and_sends_none() {
+fn an_added_backups_waiting_texts_go_before_one_that_waits_on_the_disk() {
     for mut valley in valleys() {
-        valley.write(ANN, BOB, "One");
+        lose_a_handset_with_waiting_texts(&mut valley);
+        valley.write(ANN, BOB, "Three");
         valley.take_air();
-        valley.back_up(ANN);
-        valley.go_blank(ANN);
-        send(&mut valley, "Two");
+        (0..2).for_each(|_| valley.add_backup(ANN));
+        valley.write(ANN, BOB, "Four");
+        assert!(valley.post(ANN).outbox()[1..].iter().all(|it| !it.delivered && !it.overtaken));
+        assert_eq!(shown(&mut valley), ["Hello", "One", "Two", "Three", "Four"]);
+    }
+}
+
+#[test]
+fn an_added_backups_waiting_texts_go_back_if_a_later_one_has_been_stored() {
+    for mut valley in valleys() {
+        lose_a_handset_with_waiting_texts(&mut valley);
+        send(&mut valley, "Three");
         valley.add_backup(ANN);
-        assert_eq!(sent(&mut valley), ["!One", "Two"]);
-        assert_eq!(valley.inbox(BOB), ["Two"]);
+        assert_eq!(sent(&mut valley), ["Hello", "!One", "!Two", "Three"]);
+        assert_eq!(valley.inbox(BOB), ["Hello", "Three"]);
     }
 }
 

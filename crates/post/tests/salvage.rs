@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use harrow_base::disk::{Table, Writes};
 use harrow_charter::MemberId;
+use harrow_post::rows::Spare;
 use valley::{ANN, BOB, Valley};
 
 const HOUR: u64 = 3600;
@@ -60,20 +61,30 @@ fn the_texts_after_a_lost_page_are_kept_and_those_that_waited_arrive() {
 }
 
 #[test]
-fn a_text_that_waited_behind_a_lost_one_is_shown_as_given_up() {
+fn no_waiting_text_is_lost_or_given_up_while_its_second_copy_is_sound() {
+    for (lost, loses_count) in [(26..28, false), (20..30, false), (0..30, true), (29..30, true)] {
+        let mut valley = valley();
+        valley.salvage_with(ANN, loss_of(lost, loses_count), |disk| Spare::of(disk).unwrap());
+        assert_eq!(outcomes(&mut valley)[1], [0; 0]);
+        assert_eq!(valley.inbox(BOB), Vec::from_iter((0..30).map(|it| it.to_string())));
+    }
+}
+
+#[test]
+fn a_text_that_waited_behind_one_whose_copies_are_both_lost_is_shown_as_given_up() {
     let mut valley = valley();
     valley.salvage(ANN, loss_of(26..28, false));
     assert_eq!(outcomes(&mut valley), [Vec::from_iter(0..26), vec![28, 29]]);
 }
 
 #[test]
-fn a_backup_fills_the_gap_in_the_list_and_shows_what_waited_there_as_given_up() {
-    for wait in [0, HOUR] {
+fn a_backup_fills_the_gap_in_the_list_and_sends_what_waited_there() {
+    for (wait, end) in [(0, 30), (HOUR, 28)] {
         let mut valley = valley();
         valley.salvage(ANN, loss_of(8..28, false));
         valley.run(wait);
         valley.add_backup(ANN);
-        assert_eq!(outcomes(&mut valley), [Vec::from_iter(0..25), Vec::from_iter(25..30)]);
+        assert_eq!(outcomes(&mut valley), [Vec::from_iter(0..end), Vec::from_iter(end..30)]);
         assert_eq!(valley.page(ANN), Vec::from_iter((0..30).map(|it| it.to_string())));
     }
 }

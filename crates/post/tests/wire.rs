@@ -37,8 +37,8 @@ fn a_probe_a_challenge_a_proof_a_report_and_the_text_again() {
         &valley.run(3600),
         &[
             "e49c99228750",
-            "f1e04450f8065f37f8",
-            "f51ad909b74000000016752edc481f",
+            "f05a03901589163cd3",
+            "f51ad909b7400000001675e19d2898",
             "ec59a34dd2b5",
             "f81b69ea3b8fd3",
             "8f9f9efe8b",

@@ -250,3 +250,43 @@ async fn a_handset_starts_though_its_small_files_are_empty_and_then_only_words_o
     assert!(account["loss"].as_str().unwrap().contains("pair each phone again"), "{account}");
     assert_eq!(ann.get::<Vec<String>>("/v1/muted").await.unwrap(), [""; 0]);
 }
+
+#[tokio::test]
+async fn no_waiting_text_is_lost_with_any_one_page_of_either_file() {
+    let valley = unpack("1");
+    let sound = folder(&valley, "payee");
+    let bruno = start(sound.clone(), run_handset).await;
+    for id in 70..76 {
+        let text = serde_json::json!({ "id": id, "recipient": "Ada", "body": id.to_string().repeat(400) });
+        bruno.post::<serde_json::Value>("/v1/texts", &text).await.unwrap();
+    }
+    let waiting = async |client: &Client| {
+        let texts = get(client, "/v1/texts").await.as_array().unwrap().clone().into_iter();
+        Vec::from_iter(
+            texts
+                .filter(|it| it["id"].as_u64() >= Some(70) && it["overtaken"] == false)
+                .map(|it| it["body"].clone()),
+        )
+    };
+    let (written, names) = (waiting(&bruno).await, ["node.redb", "waiting.redb"]);
+    assert_eq!(written.len(), 6);
+    let files = names.map(|name| Snapshot::take(&sound.path().join(name)).unwrap().0);
+    for (name, file) in names.into_iter().zip(&files) {
+        for page in (0..file.len()).step_by(4096).filter(|&page| file[page] != 0) {
+            let mut ruined = Snapshot(file.clone());
+            ruined.0[page..page + 4096].fill(0x55);
+            // The latest commit has no use for it.
+            if ruined.open().is_ok() {
+                continue;
+            }
+            let copy = unpack("1");
+            let damaged = folder(&copy, "payee");
+            names
+                .iter()
+                .zip(&files)
+                .for_each(|(name, file)| fs::write(damaged.path().join(name), file).unwrap());
+            fs::write(damaged.path().join(name), ruined.0).unwrap();
+            assert_eq!(waiting(&start_mending(damaged).await).await, written, "{name} at {page}");
+        }
+    }
+}

@@ -7,8 +7,8 @@ use harrow_base::disk::{Damaged, Disk};
 
 use super::Post;
 use crate::store::{
-    ACKED, DELIVERED_AS_REPEAT, INBOX, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED, SET_ASIDE,
-    WRITTEN_AFTER, claim_id,
+    ACKED, DELIVERED_AS_REPEAT, INBOX, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED, SET_ASIDE, UNSENT,
+    VOUCHED, WRITTEN_AFTER, claim_id,
 };
 
 impl Post {
@@ -55,6 +55,17 @@ impl Post {
             outgoing.filter(|outgoing| acked <= outgoing.outbox.len() as u64).ok_or(ACKED.damaged())?.acked =
                 acked;
         }
+        for ((pair, life), run) in
+            UNSENT.load::<Vec<_>>(disk)?.into_iter().filter(|((pair, _), _)| is_kept(pair))
+        {
+            let conversation = self.real_conversation(pair).filter(|_| run.is_sound(life));
+            conversation.ok_or(UNSENT.damaged())?.outgoing.add_unsent(run);
+        }
+        for (pair, vouched) in VOUCHED.load::<Vec<_>>(disk)? {
+            if let Some(conversation) = self.conversations.get_mut(&pair) {
+                conversation.outgoing.vouched = Some(vouched);
+            }
+        }
         for ((pair, origin), key) in KEYS_SENT.load::<Vec<_>>(disk)? {
             if let Some(conversation) = self.conversations.get_mut(&pair) {
                 conversation.outgoing.keys.insert(origin, key);
@@ -71,10 +82,14 @@ impl Post {
         for (pair, reached) in REACHED.load::<Vec<_>>(disk)?.into_iter().filter(|(pair, _)| is_kept(pair)) {
             self.real_conversation(pair).ok_or(REACHED.damaged())?.incoming.reached = reached;
         }
-        for ((pair, _), key) in
+        for ((pair, origin), (key, tenure)) in
             KEYS_STORED.load::<Vec<_>>(disk)?.into_iter().filter(|((pair, _), _)| is_kept(pair))
         {
-            self.real_conversation(pair).ok_or(KEYS_STORED.damaged())?.incoming.keys.insert(key);
+            self.real_conversation(pair)
+                .ok_or(KEYS_STORED.damaged())?
+                .incoming
+                .keys
+                .note(origin, key, tenure);
         }
         Ok(())
     }

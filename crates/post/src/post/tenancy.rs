@@ -3,9 +3,9 @@
 
 use harrow_base::{RequestId, Time};
 use harrow_charter::{MemberId, Tenancy};
+use rand::Rng;
 
 use super::Post;
-use crate::lineage::Life;
 
 impl Post {
     /// Whether [`Self::handle_tenancy`] has news for it.
@@ -19,12 +19,14 @@ impl Post {
             let old = core::mem::replace(known, new);
             if old == new {
                 continue;
+            } else if new == Tenancy::StoodDown {
+                self.strangers.rekey(self.dice.random());
             }
             for (_, conversation) in self.conversations.iter_mut().filter(|(pair, _)| pair.own == member) {
                 conversation.incoming.handle_tenancy(now, new);
                 conversation.outgoing.handle_tenancy(new, &mut self.effects.writes);
                 if old.tenure().is_some() {
-                    conversation.outgoing.begin_life(now, Life::draw(&mut self.dice), &mut self.effects);
+                    conversation.outgoing.begin_life(now, &mut self.dice, &mut self.effects);
                 }
             }
         }
@@ -35,9 +37,8 @@ impl Post {
     /// yet, so those get none.
     pub fn handle_other_takeover(&mut self, now: Time, member: MemberId) {
         for (_, conversation) in self.conversations.iter_mut().filter(|(pair, _)| pair.own == member) {
-            if conversation.outgoing.close_untenured() {
-                conversation.outgoing.begin_life(now, Life::draw(&mut self.dice), &mut self.effects);
-            }
+            conversation.outgoing.close_untenured();
+            conversation.outgoing.renew_if_spent(now, &mut self.dice, &mut self.effects);
         }
     }
 
@@ -54,11 +55,9 @@ impl Post {
     /// written after it or since the same start. Returns that member, unless no such text is held.
     pub fn confirm(&mut self, now: Time, request: RequestId) -> Option<MemberId> {
         let effects = &mut self.effects;
-        let (pair, conversation) = self
-            .conversations
-            .iter_mut()
-            .find_map(|(&pair, it)| it.outgoing.confirm(now, request, effects).then_some((pair, it)))?;
-        conversation.outgoing.begin_life(now, Life::draw(&mut self.dice), effects);
+        let mut conversations = self.conversations.iter_mut();
+        let pair =
+            conversations.find_map(|(&pair, it)| it.outgoing.confirm(request, effects).then_some(pair))?;
         self.handle_timeout(now);
         Some(pair.own)
     }

@@ -19,8 +19,8 @@ const COUNT_MAX: u64 = 1 << 52;
 /// Where a member's part of a backup stands.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Place {
-    /// It becomes the member's live disk, so its waiting texts are sent. Otherwise they are given up.
-    pub goes_live: bool,
+    /// It is known to be of this exchange, so its waiting texts are sent. Otherwise they are given up.
+    pub may_send: bool,
     /// These two are the backup's, and order it among other backups.
     pub tenure: Tenure,
     pub next_seq: u32,
@@ -81,7 +81,7 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk, place: impl Fn(MemberId) -> Pl
     let mut next = arrived(disk)?.max(count.unwrap_or(0));
     let mut ends_in_backup = BTreeSet::new();
     for member in owners(backup)? {
-        let Place { goes_live, tenure, next_seq } = place(member);
+        let Place { may_send, tenure, next_seq } = place(member);
         let block = Block { tenure, next_seq, arrived: count.unwrap_or(0) };
         let (mut texts, mut numbers) = rank_inboxes(disk, backup, member, block)?;
         let last_texts = BTreeMap::from_iter(texts.iter().map(|it| (it.stored.pair, it.on_disk.is_none())));
@@ -102,7 +102,7 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk, place: impl Fn(MemberId) -> Pl
             numbers.listed.push((rank, number));
         }
         numbers.end = next;
-        sent::add(disk, backup, member, block, goes_live, &numbers)?;
+        sent::add(disk, backup, member, block, may_send, &numbers)?;
     }
     if next > 0 {
         ARRIVED.insert(disk, &(), &next);
@@ -110,13 +110,14 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk, place: impl Fn(MemberId) -> Pl
     add_reached(disk, backup, &ends_in_backup)
 }
 
-/// No text that either disk has stored is stored again, and no tenure that either has passed comes back.
+/// No text that either disk has stored is stored again, and no tenure that either has passed comes back. Texts can be
+/// deleted, so the inboxes say which disk stored last only where the records cannot.
 fn add_reached(disk: &mut Disk, backup: &Disk, ends_in_backup: &BTreeSet<Pair>) -> Result<(), Damaged> {
     let mut own = REACHED.load::<BTreeMap<_, _>>(disk)?;
     for row in REACHED.rows(backup) {
         let (pair, mut reached) = row?;
         if let Some(mut own) = own.remove(&pair) {
-            if ends_in_backup.contains(&pair) {
+            if reached.is_later_than(&own).unwrap_or(ends_in_backup.contains(&pair)) {
                 core::mem::swap(&mut reached, &mut own);
             }
             reached.note_later(&own);
@@ -152,7 +153,7 @@ fn rank_inboxes(
     let keys = KEYS_STORED.load::<BTreeMap<_, _>>(disk)?;
     let identity = |it: &Stored| {
         let named = it.origin.map(|origin| {
-            keys.get(&(it.pair, origin)).map_or(Identity::Origin(origin), |&key| Identity::Key(key))
+            keys.get(&(it.pair, origin)).map_or(Identity::Origin(origin), |&(key, _)| Identity::Key(key))
         });
         (it.pair, named.unwrap_or_else(|| Identity::Words(it.at, it.body.clone())))
     };
@@ -254,7 +255,7 @@ mod tests {
         let backup = disk_with(TEXTS, 0..TEXTS * 3 / 4);
         for (mut disk, end) in [(Disk::new(), TEXTS * 3 / 4), (disk_with(TEXTS / 2, TEXTS / 2..TEXTS), TEXTS)]
         {
-            add_backup(&mut disk, &backup, |_| Place { goes_live: true, ..Place::default() }).unwrap();
+            add_backup(&mut disk, &backup, |_| Place { may_send: true, ..Place::default() }).unwrap();
             let aside = crate::store::SET_ASIDE.rows(&disk).count();
             assert_eq!((outboxes(&disk).unwrap().values().flatten().count() + aside) as u64, TEXTS);
             let bodies = INBOX.sorted(&disk).unwrap().map(|row| row.unwrap().1.body);

@@ -5,11 +5,14 @@ use alloc::vec::Vec;
 
 use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Writes};
+use harrow_charter::Tenure;
 
 use super::{arrived, ids, outboxes};
 use crate::Folder;
 use crate::reached::Reached;
-use crate::store::{ACKED, ARRIVED, INBOX, OUTBOX, REACHED, SET_ASIDE, Stored, Written, claim_id};
+use crate::store::{
+    ACKED, ARRIVED, INBOX, KEYS_STORED, OUTBOX, REACHED, SET_ASIDE, Stored, UNSENT, Unsent, Written, claim_id,
+};
 
 /// A position can be made up, so an outbox ends at a gap that would take more rows than this.
 const LOST_TEXTS_MAX: u64 = 100_000;
@@ -26,6 +29,9 @@ pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
         aside.place.0 = aside.place.0.min(length(pair));
         SET_ASIDE.put(&mut writes, &key, &aside);
     }
+    for (key @ (pair, _), run) in UNSENT.load::<Vec<_>>(disk)? {
+        UNSENT.put(&mut writes, &key, &Unsent { before: run.before.min(length(pair)), ..run });
+    }
     let acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
     acked.keys().for_each(|pair| ACKED.put(&mut writes, pair, &0));
     // Where the count is lost the recipient is asked again, but not about a text that can no longer be sent.
@@ -39,9 +45,13 @@ pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
     ARRIVED.put(&mut writes, &(), &arrived(disk)?);
     // No text that is kept may be stored again.
     let mut reached = REACHED.load::<BTreeMap<_, Reached>>(disk)?;
+    let keys = KEYS_STORED.load::<BTreeMap<_, _>>(disk)?;
     for Stored { pair, origin, tenure, .. } in INBOX.load::<BTreeMap<_, _>>(disk)?.into_values() {
         if let Some(origin) = origin {
-            reached.entry(pair).or_default().note_text(origin, tenure);
+            let reached = reached.entry(pair).or_default();
+            reached.note_text(origin, tenure);
+            // Its key may be lost, and with it the record of its tenure.
+            reached.note_surely(if keys.contains_key(&(pair, origin)) { Tenure::default() } else { tenure });
         }
     }
     reached.iter().for_each(|(pair, reached)| REACHED.put(&mut writes, pair, reached));

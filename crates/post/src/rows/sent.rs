@@ -1,5 +1,5 @@
 //! The sent texts of a backup that is added to a disk. An outbox is known to its reader by positions, so only one goes on:
-//! the disk's, or the backup's if that goes live. Any other text is [set aside](SET_ASIDE), to be listed and never sent.
+//! the disk's, or the backup's if the disk has none. Any other text is [set aside](SET_ASIDE), and goes from there if it waits.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::string::String;
@@ -10,7 +10,7 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::MemberId;
 
 use super::blocks::{Numbers, Rank};
-use super::{ids, outboxes};
+use super::{ids, outboxes, unsent};
 use crate::Folder;
 use crate::lineage::Origin;
 use crate::store::{
@@ -19,10 +19,10 @@ use crate::store::{
 };
 
 /// A sent text, in the outbox or set aside.
-struct Sent {
-    origin: Origin,
-    written: Written,
-    is_aside: bool,
+pub(super) struct Sent {
+    pub origin: Origin,
+    pub written: Written,
+    pub is_aside: bool,
     after: Option<u64>,
     is_delivered: bool,
 }
@@ -30,9 +30,12 @@ struct Sent {
 impl Sent {
     /// What is the same in two tries of a request, though one has been deleted.
     fn request(&self) -> (RequestId, String) {
-        let Written { request, folder, body, .. } = &self.written;
-        (*request, if *folder == Folder::Deleted { body.clone() } else { fingerprint(body) })
+        request_of(&self.written)
     }
+}
+
+pub(super) fn request_of(Written { request, folder, body, .. }: &Written) -> (RequestId, String) {
+    (*request, if *folder == Folder::Deleted { body.clone() } else { fingerprint(body) })
 }
 
 /// The `texts` of a conversation are as they are listed.
@@ -85,14 +88,14 @@ pub(super) fn add(
     backup: &Disk,
     member: MemberId,
     block: Block,
-    goes_live: bool,
+    may_send: bool,
     numbers: &Numbers,
 ) -> Result<(), Damaged> {
     let (mut all, mut taken) = (conversations(disk, member)?, ids(disk)?);
     for text in all.values_mut().flatten().filter(|_| numbers.have_changed) {
         text.after = text.after.map(|it| numbers.at(numbers.rank_on_disk(text.written.block, it)));
     }
-    let mut live = BTreeSet::new();
+    let (mut live, mut waiting) = (BTreeSet::new(), unsent::of_backup(backup, member, block)?);
     for (pair, mut added) in conversations(backup, member)? {
         for text in &mut added {
             text.written.block = Some(block.or_earlier(text.written.block));
@@ -100,12 +103,17 @@ pub(super) fn add(
         }
         let own = all.entry(pair).or_default();
         let claim = |text: &mut Sent| text.written.request = claim_id(&mut taken, text.written.request);
-        if goes_live && own.is_empty() {
+        let runs = waiting.remove(&pair).filter(|_| may_send).unwrap_or_default();
+        let known = BTreeSet::from_iter(own.iter().filter(|it| !it.written.is_lost()).map(|it| it.origin));
+        if may_send && own.is_empty() {
             added.iter_mut().for_each(claim);
             live.insert(pair);
             *own = added;
+            let outbox = BTreeSet::from_iter(own.iter().filter(|it| !it.is_aside).map(|it| it.origin));
+            unsent::add(disk, pair, runs, own, &outbox)?;
         } else {
             set_aside(own, added, claim);
+            unsent::add(disk, pair, runs, own, &known)?;
         }
     }
     all.into_iter().for_each(|(pair, texts)| save(pair, texts, disk));

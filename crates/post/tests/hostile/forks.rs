@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::{Address, HandsetId, MemberId, Parcel, Tenancy};
-use harrow_post::rows::Place;
-use harrow_post::{Folder, Load, Notice, Post, Text, rows};
+use harrow_post::rows::{Place, Spare};
+use harrow_post::{Folder, Load, Notice, OutboxEntry, Post, Text, rows};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -40,6 +40,7 @@ struct Written {
     elders: BTreeSet<usize>,
     was_stored: bool,
     was_overtaken: bool,
+    is_passed_over: bool,
     /// The tenure that it was written in, unless it has been confirmed since.
     takeover: Option<u32>,
     /// The elders that a ruined page has taken out of an outbox in which it left this text.
@@ -128,16 +129,12 @@ impl World {
     fn add_backup(&mut self, device: usize, backup: Saved) {
         let mut saved = self.devices[device].saved.clone();
         let (goes_live, tenure) = (saved.outbox.is_empty(), holds(backup.takeover).tenure().unwrap());
-        rows::add_backup(&mut saved.disk, &backup.disk, |_| Place { goes_live, tenure, next_seq: 0 })
+        rows::add_backup(&mut saved.disk, &backup.disk, |_| Place { may_send: true, tenure, next_seq: 0 })
             .unwrap();
         // The wallet that goes live is the backup's, and takes over anew.
         if goes_live {
             self.takeovers[self.devices[device].household] += 1;
             (saved.takeover, saved.has_stood_down) = (self.takeovers[self.devices[device].household], false);
-        }
-        let waiting = self.boot(self.devices[device].household, backup.clone()).post.outbox();
-        for entry in waiting.iter().filter(|it| !it.delivered) {
-            self.written[self.by_body[&entry.text.body]].was_overtaken = true;
         }
         let household = self.devices[device].household;
         let (own, backed_up) = (self.inbox(device), self.boot(household, backup.clone()).post.inbox());
@@ -162,9 +159,27 @@ impl World {
             keys[first..end].iter().map(|key| SET_ASIDE.read(key, saved.disk.get(key).unwrap()).unwrap());
         let lost_aside = BTreeSet::from_iter(rows.flatten().map(|((), id)| id));
         saved.disk.retain(|key, _| !keys[first..end].iter().any(|lost| lost == key));
+        // A second page may be ruined too, in the copy of what waits.
+        let has_spare = first % 2 == 0;
+        if has_spare {
+            Spare::of(&self.devices[device].saved.disk).unwrap().refill(&mut saved.disk).unwrap();
+        }
         rows::trim(&mut saved.disk).unwrap();
+        let waited = Vec::from_iter(
+            self.devices[device].post.outbox().into_iter().filter(|it| !it.delivered && !it.overtaken),
+        );
         let before = BTreeSet::from_iter(saved.outbox.clone());
         self.reboot_from_rows(device, saved);
+        for OutboxEntry { request, text, .. } in waited {
+            let (now, written) =
+                (self.devices[device].post.written(request, &text), &mut self.written[request.0 as usize]);
+            let is_given_up = now.is_none_or(|it| it.overtaken);
+            assert!(
+                !(has_spare && is_given_up) || written.is_passed_over,
+                "{request:?} is lost with one page"
+            );
+            written.was_overtaken |= is_given_up;
+        }
         let kept = BTreeSet::from_iter(self.devices[device].saved.outbox.clone());
         for &lost in before.difference(&kept) {
             self.written[lost].has_lost_place |= lost_aside.contains(&lost);
@@ -256,7 +271,7 @@ impl World {
                     };
                     let later = device.saved.inbox.iter().find(is_of_later_tenure);
                     assert!(later.is_none(), "{id} is stored after {later:?}, of a later tenure");
-                    let is_owed = |it: &Written| !it.was_stored && !it.was_overtaken;
+                    let is_owed = |it: &Written| !it.was_stored && !it.was_overtaken && !it.is_passed_over;
                     let Written { elders, ruined_elders, .. } = &self.written[id];
                     let passed = elders.difference(ruined_elders).find(|&&it| is_owed(&self.written[it]));
                     assert_eq!(passed, None, "{id} has passed an earlier text");
@@ -281,6 +296,10 @@ impl World {
         let held = Vec::from_iter(self.devices[device].post.held());
         if let Some(&text) = held.choose(&mut self.dice).filter(|_| confirms) {
             held.iter().for_each(|it| self.written[it.0 as usize].takeover = None);
+            // Her word passes over those before it that nothing orders.
+            held.iter()
+                .take_while(|&&it| it != text)
+                .for_each(|it| self.written[it.0 as usize].is_passed_over = true);
             self.act(device, |post, now| assert!(post.confirm(now, text).is_some()));
         }
         if self.devices[device].saved.has_stood_down {
@@ -305,6 +324,7 @@ impl World {
             elders,
             was_stored: false,
             was_overtaken: false,
+            is_passed_over: false,
             takeover: Some(self.devices[device].saved.takeover),
             has_lost_place: false,
             ruined_elders: BTreeSet::new(),

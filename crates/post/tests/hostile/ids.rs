@@ -60,7 +60,7 @@ impl Handsets {
     }
 
     fn restore(&mut self, backup: &Disk) {
-        rows::add_backup(&mut self.disks[2], backup, |_| Place { goes_live: true, ..Place::default() })
+        rows::add_backup(&mut self.disks[2], backup, |_| Place { may_send: true, ..Place::default() })
             .unwrap();
     }
 
@@ -124,8 +124,7 @@ fn a_text_that_was_given_a_new_id_is_acked_under_it_and_a_later_backup_adds_to_i
     backups.iter().for_each(|backup| handsets.restore(backup));
     let ids = ["Hello", "Again"].map(|body| handsets.sent(body).unwrap().request);
     assert!(ids[0] != RequestId(1) && ids[1] == RequestId(2));
-    assert_eq!(handsets.act(DAN, |_| {}), ids[..1]);
-    assert!(handsets.sent("Again").unwrap().overtaken);
+    assert_eq!(handsets.act(DAN, |_| {}), ids);
 }
 
 #[test]
@@ -138,7 +137,7 @@ fn a_text_of_another_branch_moves_no_other_with_its_id() {
 }
 
 #[test]
-fn a_backups_waiting_text_is_listed_as_given_up_if_the_disk_has_one_for_the_same_reader() {
+fn a_backups_waiting_text_is_sent_though_the_disk_has_one_for_the_same_reader() {
     let [mut handsets, other] = [(0, "Mine"), (1, "Other")].map(|(seed, body)| {
         let mut handsets = Handsets::new(seed);
         let mut post = handsets.boot(2);
@@ -150,7 +149,10 @@ fn a_backups_waiting_text_is_listed_as_given_up_if_the_disk_has_one_for_the_same
     handsets.restore(&other.disks[2]);
     handsets.act(CAT, |_| {});
     assert_eq!(handsets.cats_page(), ["Other", "Mine"]);
-    assert!(handsets.sent("Mine").unwrap().delivered && handsets.sent("Other").unwrap().overtaken);
+    // The two disks have one tenure, so only Cat knows that hers is the later.
+    assert!(handsets.sent("Other").unwrap().delivered);
+    assert_eq!(handsets.act(CAT, |_| {}), []);
+    assert!(!handsets.sent("Mine").unwrap().overtaken);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //!
 //! `HARROW_SEEDS=17..18 cargo test -p harrow-post --test hostile` replays one seed, or runs more.
 
+mod delivery;
 mod forks;
 mod ids;
 #[path = "../valley/mod.rs"]

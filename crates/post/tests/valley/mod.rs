@@ -12,7 +12,7 @@ use harrow_charter::{
     Address, Amount, Charter, Counts, HandsetId, MemberId, MemberRow, Numbering, Parcel, Site, SiteId,
     Survey, Tenancy, Tenure, WardId,
 };
-use harrow_post::rows::Place;
+use harrow_post::rows::{Place, Spare};
 use harrow_post::{Folder, Notice, Post, Text, TextError};
 use rand::{Rng, SeedableRng};
 
@@ -25,18 +25,20 @@ pub const MEMBERS: [MemberId; 4] = [ANN, BOB, CAT, DAN];
 pub const HOUSEHOLDS: [&[MemberId]; 3] = [&[ANN], &[BOB], &[CAT, DAN]];
 
 static SECRETS: LazyLock<[Secret; 4]> = LazyLock::new(|| [1, 2, 3, 4].map(|n| Secret::from_seed(&[n; 32])));
-static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
+static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| charter(&HOUSEHOLDS, &*SECRETS));
+
+pub fn charter(households: &[&[MemberId]], secrets: &[Secret]) -> Arc<Charter> {
     let handset = |members: &[MemberId]| harrow_charter::HandsetRow {
         name: String::new(),
         home: SiteId(u16::from(members != [ANN])),
         members: members.into(),
     };
-    let member = |member: MemberId| MemberRow {
+    let member = |member: &MemberId| MemberRow {
         name: format!("member {}", member.0),
-        handset: HandsetId::at(handset_of(member)),
+        handset: HandsetId::at(households.iter().position(|it| it.contains(member)).unwrap()),
         credit_limit: Amount::default(),
         ward: WardId(0),
-        key: SECRETS[member.index()].enrol().key,
+        key: secrets[member.index()].enrol().key,
     };
     let village = |name: &str| Site {
         name: name.into(),
@@ -54,7 +56,12 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         listed: Default::default(),
         turnaround_ms: harrow_base::radio::TURNAROUND_MS,
         turnover: Default::default(),
-        numbering: Numbering::fixed(Counts { relays: 0, sites: 2, handsets: 3, members: 4 }),
+        numbering: Numbering::fixed(Counts {
+            relays: 0,
+            sites: 2,
+            handsets: households.len() as _,
+            members: secrets.len() as _,
+        }),
         name: String::new(),
         id: [7; 16],
         network_key: [0; 32],
@@ -62,11 +69,11 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         survey: Survey { sites: vec![village("Upper"), village("Lower")] },
         relays: Default::default(),
         derived: Default::default(),
-        handsets: Vec::from(HOUSEHOLDS.map(handset)).into(),
-        members: Vec::from(MEMBERS.map(member)).into(),
+        handsets: Vec::from_iter(households.iter().copied().map(handset)).into(),
+        members: Vec::from_iter(households.concat().iter().map(member)).into(),
         wards: Vec::new(),
     })
-});
+}
 
 pub fn handset_of(member: MemberId) -> usize {
     member.index().min(2)
@@ -248,6 +255,21 @@ impl Valley {
         carried
     }
 
+    /// Carries texts that the record does not know of, and so checks nothing and saves nothing.
+    pub fn carry_unchecked(&mut self, seconds: u64) {
+        for from in (0..self.handsets.len()).cycle().take(seconds as usize) {
+            self.now += Duration::from_secs(1);
+            let Handset { post, clock_ahead, .. } = &mut self.handsets[from];
+            post.handle_timeout(self.now + *clock_ahead);
+            for parcel in post.take_effects().parcels {
+                let Address::Handset(to) = parcel.to else { panic!("texts go to handsets") };
+                let (Handset { post, clock_ahead, .. }, from) =
+                    (&mut self.handsets[to.index()], HandsetId::at(from));
+                post.handle_parcel(self.now + *clock_ahead, Address::Handset(from), &parcel.bytes, None);
+            }
+        }
+    }
+
     fn fire_next_timer(&mut self, end: Time) -> bool {
         let timers = self.handsets.iter().enumerate();
         let next =
@@ -301,6 +323,9 @@ impl Valley {
     }
 
     pub fn confirm(&mut self, member: MemberId, request: RequestId) {
+        let held = Vec::from_iter(self.post(member).held().take_while(|&it| it != request));
+        let is_passing = self.post(member).held().any(|it| it == request);
+        held.iter().for_each(|it| self.requests[it.0 as usize].was_given_up |= is_passing);
         self.act(handset_of(member), |post, now| _ = post.confirm(now, request));
     }
 
@@ -311,19 +336,30 @@ impl Valley {
         }
     }
 
-    /// Adds the backup's texts to those on the disk, where they do not go live.
+    /// Adds the backup's texts to those on the disk.
     pub fn add_backup(&mut self, member: MemberId) {
         let Handset { saved, backup, .. } = &mut self.handsets[handset_of(member)];
         let backup = backup.as_ref().unwrap();
-        let place = Place { goes_live: false, tenure: holds(backup.takeover).tenure().unwrap(), next_seq: 0 };
+        let place = Place { may_send: true, tenure: holds(backup.takeover).tenure().unwrap(), next_seq: 0 };
         harrow_post::rows::add_backup(&mut saved.disk, &backup.disk, |_| place).unwrap();
         self.restart(member);
     }
 
-    /// Restarts on what is left of a disk that has lost these rows.
+    /// Restarts on what is left of a disk that has lost these rows, and their second copy too.
     pub fn salvage(&mut self, member: MemberId, loss: harrow_base::disk::Writes) {
+        self.salvage_with(member, loss, |_| Spare::default());
+    }
+
+    pub fn salvage_with(
+        &mut self,
+        member: MemberId,
+        loss: harrow_base::disk::Writes,
+        spare: fn(&Disk) -> Spare,
+    ) {
         let disk = &mut self.handsets[handset_of(member)].saved.disk;
+        let spare = spare(disk);
         loss.apply_to(disk);
+        spare.refill(disk).unwrap();
         harrow_post::rows::trim(disk).unwrap();
         self.restart(member);
     }
