@@ -11,7 +11,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Charter, MemberId};
 use harrow_language::{compress, expand};
 
-use crate::{BODY_BYTES_MAX, Progress};
+use crate::{BODY_BYTES_MAX, Calls, Progress};
 
 /// Calls share the ledger's port. A zero begins a message of the steward's, and none of those goes on like this.
 const LEAD: [u8; 2] = [0, 0xff];
@@ -20,6 +20,15 @@ type Tag = [u8; 8];
 
 pub fn is_call(bytes: &[u8]) -> bool {
     bytes.starts_with(&LEAD)
+}
+
+impl Calls {
+    /// Whom a call or a reply says that it is for.
+    pub fn addressee(bytes: &[u8]) -> Option<MemberId> {
+        let ((_, to), _) =
+            postcard::take_from_bytes::<(MemberId, MemberId)>(bytes.strip_prefix(&LEAD)?).ok()?;
+        Some(to)
+    }
 }
 
 pub struct Message {

@@ -32,6 +32,7 @@ pub enum RunTable {
     HeldLeases,
     WholeAccounts,
     UnusedKeys,
+    TakeoverNotices,
 }
 
 pub const fn run_table<K, V>(table: RunTable) -> Table<K, V>

@@ -44,7 +44,9 @@ impl Handset {
 
     /// Word of a move costs the relays about as much as the parcels that it guides, and a shopper's is soon out of date.
     pub(super) fn keeps_move_quiet(&self, now: Time) -> bool {
-        self.is_passing_through(now) || self.square().is_some() && self.core.jams.is_market_large(now)
+        self.core.address.is_vacant()
+            || self.is_passing_through(now)
+            || self.square().is_some() && self.core.jams.is_market_large(now)
     }
 
     /// Whether a text that goes by the market is kept from the relays meanwhile. Few still set out for one that is ebbing.

@@ -18,7 +18,7 @@ impl Handset {
         let interval =
             SOUNDING_INTERVAL_MIN.max(SPOT_SOUNDING_INTERVAL * self.core.atlas.crowds.residents(home.spot));
         let is_due = self.sounding_at.replace(now + self.core.jitter(2 * interval)).is_some();
-        if is_due && self.locator.place() == home && !self.was_in_crowd(now) {
+        if is_due && self.speaks_for_household() && self.locator.place() == home && !self.was_in_crowd(now) {
             let echo = Echo { spot: home.spot, sf: Sf10, copies: 1, is_ack: true };
             let body = Body { listening: home.sf, echo: Some(echo), ..Body::default() };
             let (bytes, _) =

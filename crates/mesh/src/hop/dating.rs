@@ -42,6 +42,7 @@ impl Core {
             .then_some(())?;
         if let (Speaker::Relay { id, .. }, None) = (frame.speaker, frame.copies_left) {
             self.note_if_unlisted(now, id, heard);
+            self.earshot.hear_relay(now);
             if self.atlas.relay_at(site).is_some_and(|own| own != id) {
                 self.note_contact(now, id, heard.snr_db);
             }

@@ -36,6 +36,12 @@ impl Seen {
         is_new
     }
 
+    /// The same, but a name that is known is also remembered for so long from now.
+    pub fn renew(&mut self, now: Time, name: u64, memory: Duration) {
+        self.insert(now, name, memory);
+        self.until.insert(name, now + memory);
+    }
+
     pub fn contains(&self, now: Time, name: u64) -> bool {
         self.until.get(&name).is_some_and(|&until| now < until)
     }

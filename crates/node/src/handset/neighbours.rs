@@ -137,7 +137,8 @@ impl Handset {
 
     /// A handset that has been replaced takes no call, so that the caller goes on until the new one has it.
     pub(super) fn hear_call(&mut self, now: Time, bytes: &[u8]) {
-        if !self.with_calls(now, |calls, turn| calls.handle_parcel(turn, bytes)) {
+        let is_for_other = Calls::addressee(bytes).is_some_and(|it| self.elsewhere.contains(&it));
+        if !is_for_other && !self.with_calls(now, |calls, turn| calls.handle_parcel(turn, bytes)) {
             self.chassis.verifier.note_unreadable();
         }
     }

@@ -1,5 +1,6 @@
 //! Whether this handset holds its members' accounts.
 
+use harrow_base::Time;
 use harrow_charter::{MemberId, Tenancy};
 
 use super::{Purse, Wallet};
@@ -28,6 +29,20 @@ impl Wallet {
     /// Someone says that a later handset holds the account. They may be lying, so the handset asks its witnesses.
     pub fn suspect_takeover(&mut self, turn: &mut Turn, member: MemberId) {
         self.with_purse(turn, member, |purse, turn| purse.suspect_takeover(turn.now));
+    }
+
+    /// Whether it is doing so now.
+    pub fn is_following_up(&self, member: MemberId) -> bool {
+        self.purse_of(member).is_some_and(Purse::is_following_up)
+    }
+
+    /// Whether it may have been replaced since then for all that it knows, and could [ask](Self::ask_if_replaced).
+    pub fn lacks_word_since(&self, turn: &Turn, member: MemberId, since: Time) -> bool {
+        self.purse_of(member).is_some_and(|purse| purse.lacks_word_since(turn, since))
+    }
+
+    pub fn ask_if_replaced(&mut self, turn: &mut Turn, member: MemberId) {
+        self.with_purse(turn, member, |purse, turn| purse.ask_if_replaced(turn.now));
     }
 
     /// The member is looking at the balance, which lacks whatever a replacement has done.

@@ -4,7 +4,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::MemberId;
+use harrow_charter::{HandsetId, MemberId};
 
 use super::Post;
 use crate::store::Pair;
@@ -25,6 +25,11 @@ pub struct Heading {
 }
 
 impl Post {
+    /// Which member of this household a parcel says that it is for.
+    pub fn addressee(&self, from: HandsetId, bytes: &[u8]) -> Option<MemberId> {
+        Some(self.read_names(from, bytes)?.0.own)
+    }
+
     /// Oldest first.
     pub fn inbox(&self) -> Vec<InboxEntry> {
         self.inbox.entries().collect()

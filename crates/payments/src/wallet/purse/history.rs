@@ -65,6 +65,10 @@ impl HistoryQueries {
         earliest([queries, self.recount_at])
     }
 
+    pub fn is_catching_up(&self) -> bool {
+        self.catching_up.is_some()
+    }
+
     /// A claim or an order of this run is certified, so the device is at the head of the account.
     pub fn note_caught_up(&mut self) {
         self.catching_up = None;

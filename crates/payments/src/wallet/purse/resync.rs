@@ -41,6 +41,20 @@ impl Purse {
         }
     }
 
+    /// Whether it has been told of an order that it lacks, which may be a takeover, and is finding out.
+    pub(in crate::wallet) fn is_following_up(&self) -> bool {
+        self.payer.is_holder() && self.watch.is_warned() && self.history.is_catching_up()
+    }
+
+    /// Whether the ward has given no word of the open number since then, and the relays could carry a question.
+    pub(in crate::wallet) fn lacks_word_since(&self, turn: &Turn, since: Time) -> bool {
+        self.payer.is_holder() && !self.watch.has_answer_since(since) && !super::watch::is_too_busy(turn)
+    }
+
+    pub(in crate::wallet) fn ask_if_replaced(&mut self, now: Time) {
+        self.watch.ask(now);
+    }
+
     pub(in crate::wallet) fn note_balance_shown(&mut self, turn: &Turn) {
         if self.account_check.is_put_off() {
             self.account_check.want(turn, &self.payer, &mut self.till);
@@ -73,11 +87,14 @@ impl Purse {
         if self.watch.hear(turn.now, &self.payer, answer) {
             return self.history.catch_up(turn.now);
         }
-        let Some(CaughtUp { settled, has_skipped, may_hide_refunds, .. }) =
+        let Some(CaughtUp { settled, has_skipped, may_hide_refunds, has_more }) =
             self.history.hear(turn, &mut self.payer, answer, tag)
         else {
             return;
         };
+        if !has_more {
+            self.watch.note_caught_up();
+        }
         settled.into_iter().for_each(|it| self.follow_settling(turn, it));
         if has_skipped {
             self.rivals.note_spending_elsewhere(turn, &self.payer, &mut self.till);

@@ -1,4 +1,4 @@
-//! How an idle handset learns that it has been replaced. Nobody can tell it, since its replacement has its address, so it asks.
+//! How an idle handset learns that it has been replaced, if its replacement's notices have not reached it: it asks.
 //!
 //! One witness is asked whether the account has gone past the open number. That answer proves nothing, and only has the
 //! handset read the history.
@@ -21,11 +21,13 @@ pub(super) struct Watch {
     answered_at: Time,
     query: Option<Query>,
     hinted_at: Option<Time>,
+    /// It has been told that it lacks an order, and has yet to read the history to its end.
+    is_warned: bool,
 }
 
 impl Watch {
     pub fn new(now: Time) -> Self {
-        Self { answered_at: now, query: None, hinted_at: None }
+        Self { answered_at: now, query: None, hinted_at: None, is_warned: false }
     }
 
     /// A handset that was lost may have been found and put on charge, and would take its replacement's texts.
@@ -47,15 +49,33 @@ impl Watch {
     /// The member is looking at the balance.
     pub fn note_shown(&mut self, now: Time) {
         if now.since(self.answered_at) >= WATCH_GAP_WHEN_SHOWN {
-            self.query.take_if(|query| query.tries() == 0);
-            self.query.get_or_insert(Query::at(now));
+            self.ask(now);
         }
+    }
+
+    pub fn ask(&mut self, now: Time) {
+        self.query.take_if(|query| query.tries() == 0);
+        self.query.get_or_insert(Query::at(now));
+    }
+
+    pub fn has_answer_since(&self, since: Time) -> bool {
+        self.answered_at > since
+    }
+
+    pub fn is_warned(&self) -> bool {
+        self.is_warned
+    }
+
+    pub fn note_caught_up(&mut self) {
+        self.is_warned = false;
     }
 
     /// Any member can say that the handset has been replaced. Says whether to read the history for it.
     pub fn heeds_hint(&mut self, now: Time) -> bool {
         self.hinted_at.take_if(|at| now.since(*at) >= HINT_GAP);
-        self.hinted_at.is_none() && self.hinted_at.replace(now).is_none()
+        let is_heeded = self.hinted_at.is_none() && self.hinted_at.replace(now).is_none();
+        self.is_warned |= is_heeded;
+        is_heeded
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, payer: &Payer, till: &Till) {
@@ -66,7 +86,7 @@ impl Watch {
             self.query.get_or_insert(Query::at(self.answered_at + WATCH_GAP_OF_TILL));
         }
         let Some(query) = self.query.as_mut().filter(|query| query.due <= turn.now) else { return };
-        if turn.is_too_busy_for_check(true) || turn.carrier.is_in_crowd() {
+        if is_too_busy(turn) {
             return query.due = turn.after_about(BUSY_POLL);
         }
         let Some(attempt) = query.poll(turn) else { return };
@@ -84,6 +104,14 @@ impl Watch {
             return false;
         }
         self.answered_at = now;
-        answer.has_more || answer.page.as_ref().is_none_or(|page| page.until > payer.account().next)
+        let is_behind =
+            answer.has_more || answer.page.as_ref().is_none_or(|page| page.until > payer.account().next);
+        self.is_warned |= is_behind;
+        is_behind
     }
+}
+
+/// Thousands of handsets would ask at once, and the relays have no airtime for that.
+pub(super) fn is_too_busy(turn: &Turn) -> bool {
+    turn.is_too_busy_for_check(true) || turn.carrier.is_in_crowd()
 }
