@@ -26,21 +26,27 @@ struct Cast {
     away: SiteId,
 }
 
-/// Plays a story in several valleys, with Ann in a household of this size.
-fn always(household: usize, story: impl Fn(&mut Valley, Cast) + Sync) {
-    let fails = |&seed: &u64| {
-        let valley = &mut Valley::new(seed);
+impl Cast {
+    /// With Ann in a household of this size, if the valley has one.
+    fn of(valley: &Valley, household: usize) -> Option<Self> {
         let housemates = |it| valley.charter().handset(valley.charter().member(it).handset).members;
         let members = (0..valley.charter().members.len()).map(MemberId::at);
         let members = members.filter(|&it| !housemates(it).contains(&STEWARD));
         let ann = members.clone().find(|&it| housemates(it).len() == household)?;
         let km = |&it: &MemberId| valley.charter().survey.km(valley.home(ann), valley.home(it));
         let others = members.filter(|&it| it != ann && housemates(it).len() == 1);
-        let bea = others.max_by(|one, other| km(one).total_cmp(&km(other))).unwrap();
-        let ([old, beas], [home, away]) =
-            ([ann, bea].map(|it| valley.first_handset(it)), [ann, bea].map(|it| valley.home(it)));
-        let play = std::panic::AssertUnwindSafe(|| story(valley, Cast { ann, bea, old, beas, home, away }));
-        Some((seed, std::panic::catch_unwind(play).is_err()))
+        let bea = others.max_by(|one, other| km(one).total_cmp(&km(other)))?;
+        let [old, beas] = [ann, bea].map(|it| valley.first_handset(it));
+        Some(Self { ann, bea, old, beas, home: valley.home(ann), away: valley.home(bea) })
+    }
+}
+
+/// Plays a story in several valleys.
+fn always(household: usize, story: impl Fn(&mut Valley, Cast) + Sync) {
+    let fails = |&seed: &u64| {
+        let valley = &mut Valley::new(seed);
+        let cast = Cast::of(valley, household)?;
+        Some((seed, std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| story(valley, cast))).is_err()))
     };
     let played: Vec<_> = (1..=6).into_par_iter().filter_map(|seed| fails(&seed)).collect();
     assert!(played.len() >= 4, "too few valleys have such a household");
@@ -258,4 +264,17 @@ fn a_restarted_handset_that_is_cut_off_from_its_ward_still_takes_a_neighbours_te
         valley.text(cast.beas, cast.bea, cast.ann, "Come at six");
         assert!(valley.within(30 * MINUTE, |it| it.handset(cast.beas).outbox()[0].delivered));
     });
+}
+
+/// It cannot tell this from a day on which nobody has replaced it. See `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the old handset has acknowledged it")]
+fn a_replaced_handset_that_is_cut_off_with_the_sender_acknowledges_no_text() {
+    let valley = &mut Valley::new(1);
+    let cast = Cast::of(valley, 1).unwrap();
+    valley.carry(cast.old, cast.away);
+    valley.run(HOUR);
+    valley.medium.cut(&[cast.away]);
+    let new = replace(valley, cast, cast.away, cast.home);
+    assert_text_waits_for(valley, cast, new);
 }
