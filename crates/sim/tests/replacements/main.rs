@@ -123,11 +123,11 @@ fn a_handset_that_has_stood_down_at_home_keeps_nothing_from_a_replacement_that_i
 }
 
 #[test]
-fn a_handset_that_has_stood_down_in_a_market_keeps_nothing_from_the_stall_beside_it() {
+fn a_handset_that_has_stood_down_at_a_stall_keeps_nothing_from_its_replacement() {
     always(1, |valley, cast| {
         let market = SiteId::at(valley.charter().survey.sites.iter().position(|it| it.is_market).unwrap());
         valley.carry(cast.beas, market);
-        let new = stand_down(valley, cast, market, market);
+        let new = stand_down(valley, cast, market, cast.home);
         assert_reaches(valley, (cast.beas, cast.bea), (new, cast.ann));
     });
 }
@@ -272,9 +272,9 @@ fn a_restarted_handset_that_is_cut_off_from_its_ward_still_takes_a_neighbours_te
 fn a_replaced_handset_that_is_cut_off_with_the_sender_acknowledges_no_text() {
     let valley = &mut Valley::new(1);
     let cast = Cast::of(valley, 1).unwrap();
-    valley.carry(cast.old, cast.away);
+    valley.carry(cast.beas, cast.home);
     valley.run(HOUR);
-    valley.medium.cut(&[cast.away]);
-    let new = replace(valley, cast, cast.away, cast.home);
+    valley.medium.cut(&[cast.home]);
+    let new = replace(valley, cast, cast.home, cast.away);
     assert_text_waits_for(valley, cast, new);
 }
