@@ -12,7 +12,7 @@ A call was aged by the handset's clock alone, across starts.
 
 ## Fix
 
-It ends after a day of one run, or when the clock and the relays' date both say so. If only the clock does, the call's reading is put right. The same loop could index a call that had just been dropped to make room, and now skips it.
+It ends after a day of one run, or when the clock and the relays' date both say so. The same loop could index a call that had just been dropped to make room, and now skips it.
 
 ## Tests
 
@@ -20,4 +20,8 @@ It ends after a day of one run, or when the clock and the relays' date both say 
 
 ## Cost
 
-Format 17 gives a call one more field. A handset that was off for days with an open call repeats it until a relay gives the date. The call shows when it was made.
+Format 17 gives a call one more field. A handset that was off for days with an open call repeats it until a relay gives the date. The call shows when it was made. One that was made with no date at all is repeated for one more day, since nothing shows that the clock was not set. Setting the clock forward also starts the count of three calls a day again, which errs towards letting a call out.
+
+## Review
+
+A model, attacking the fix, found that its first form rewrote an undated call's time, so that last week's calls spent today's limit. The time is now left alone.

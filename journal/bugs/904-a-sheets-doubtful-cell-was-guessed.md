@@ -21,3 +21,7 @@ The last four of `founding/tests/untidy_sheets.rs`.
 ## Cost
 
 A column of whole sums with `1,500` among them is now refused, and so is `Pay` beside `Hours`. A workbook's worksheet is read twice.
+
+## Review
+
+A model, attacking the fix, found rivals that were not read as sums (formulas, hours, `100 H`), and a workbook's numbers taken as evidence of a decimal point. Any column of figures is now a rival, and only typed text is evidence.

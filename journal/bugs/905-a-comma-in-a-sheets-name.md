@@ -17,3 +17,7 @@ A new line that looks like a recent payment, or like one under nearly the same n
 ## Tests
 
 `a sheet is previewed, a bad one pays nobody…` in `monthly.test.js`.
+
+## Review
+
+A model, attacking the fix, gave the lines notes of their own, which hid the sheet's name. A table now keeps each line under the letters of that name. A recovery with no backup lacks it, and goes by the last five days alone.

@@ -21,3 +21,7 @@ A handset that is taking over takes no new line. One that passes another's order
 ## Left
 
 A limit that is lowered, or a guest who pays, while the lines are going out still ends a sheet part of the way.
+
+## Review
+
+A model, attacking the fix, put a payment by hand ahead of the sheet. The rule now weighs every waiting request.

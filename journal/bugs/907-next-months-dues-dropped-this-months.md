@@ -21,3 +21,7 @@ The order keeps the earlier sums, and pays each month at the one that held for i
 ## Cost
 
 Format 17 gives an order one more field. To skip months, stop the order and set it up again.
+
+## Review
+
+A model, attacking the fix, found two faults in it, both mended with tests beside the first. A later change that named no month threw the earlier sums away, and so paid months that had been left out. And new terms for a later month brought a paused order's old months back.

@@ -52,6 +52,9 @@ test("a sheet is previewed, a bad one pays nobody, and a good one pays each line
 
   const renamed = (name, ...more) => valley.cli("Ada", ["pay-sheet", file, "--name", name, ...more], PIN);
   await expect(renamed("Wages March", "--accept")).rejects.toThrow("you have paid “Bruno” 10.50 already");
+  writeFileSync(file, "Name,Amount,Note\nBruno,12,Hedging\nEdith,1,\n");
+  await expect(renamed("Wages March", "--accept")).rejects.toThrow("you have paid “Bruno” 10.50 already");
+  writeFileSync(file, "Name,Amount,Note\nBruno,10.50,Hedging\nEdith,1,\n");
   expect(await renamed("Wages March", "--again")).toContain("it would make 2 payments");
   expect(await renamed("WAGES, MARCH", "--accept")).toContain("0 payments");
   await ada.getByLabel("Name of this sheet").fill("Wages March");

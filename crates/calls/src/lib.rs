@@ -324,14 +324,9 @@ impl Calls {
             .dated
             .or(call.made_s.map(|it| Time::from_secs(it.into())))
             .or(turn.date.map(|it| it - running));
-        let age_by_relays = turn.date.zip(call.dated).map(|(date, dated)| date.since(dated).max(running));
-        match age_by_relays {
-            _ if running >= DAY => call.is_stopped = true,
-            _ if call.is_todays(turn.now) => {}
-            Some(age) if age < DAY => call.at = turn.now - age,
-            Some(_) => call.is_stopped = true,
-            None => {}
-        }
+        let is_old_by_relays =
+            turn.date.zip(call.dated).is_some_and(|(date, dated)| date.since(dated) >= DAY);
+        call.is_stopped = running >= DAY || is_old_by_relays && !call.is_todays(turn.now);
         call
     }
 

@@ -180,7 +180,6 @@ fn a_call_outlives_the_setting_of_its_handsets_clock_and_still_ends_a_day_after_
         valley.date = Some;
         valley.run(DAY / 4, &[]);
         assert!(valley.calls[0].of(ADA)[0].is_open());
-        assert_eq!(valley.calls[0].left_today(ADA, valley.now), 2);
         valley.run(DAY / 3, &[]);
         assert!(!valley.calls[0].of(ADA)[0].is_open());
     }
@@ -197,4 +196,17 @@ fn a_call_outlives_a_false_date_and_ends_if_its_handset_was_truly_off_for_days()
     (valley.now, valley.date) = (valley.now + 3 * DAY, Some);
     valley.restart();
     assert_eq!((valley.run(DAY, &[]), valley.calls[0].of(ADA)[0].is_open()), (0, false));
+}
+
+#[test]
+fn calls_of_last_week_that_had_no_date_keep_their_time_and_leave_todays_limit_alone() {
+    let mut valley = Valley::new();
+    let made_at = valley.now;
+    valley.date = |_| None;
+    (1..=3).for_each(|id| valley.call(id).unwrap());
+    (valley.now, valley.date) = (made_at + 7 * DAY, Some);
+    valley.restart();
+    valley.run(DAY / 10, &[]);
+    assert!(valley.calls[0].of(ADA).iter().all(|it| it.at == made_at));
+    assert_eq!(valley.call(4), Ok(()));
 }

@@ -316,3 +316,21 @@ fn pay_is_not_taken_for_the_amount_beside_other_sums() {
     }
     assert_eq!(refusal("Gross,Tax,Amount"), None);
 }
+
+#[test]
+fn a_workbooks_number_does_not_show_what_a_typed_comma_means() {
+    let file =
+        workbook(|page| page.write(1, 2, 96.5).unwrap().write_row(2, 0, ["Ben", "Foot", "12,375"]).unwrap());
+    assert_refused(file, 3, "may have a decimal comma");
+}
+
+#[test]
+fn any_figures_are_a_rival_to_pay_and_dates_and_words_are_not() {
+    let is_read = |cell| {
+        let file = format!("Name;Pay;Other\nAnn;120;{cell}\n");
+        harrow_sheet::Sheet::read(file.as_bytes(), &[harrow_sheet::members::NAME, harrow_sheet::AMOUNT])
+            .is_ok()
+    };
+    assert_eq!(["109.375", "7:30", "100 H", "?"].map(is_read), [false; 4]);
+    assert_eq!(["2027-03-01", "1/3/2027", "Week 9"].map(is_read), [true; 3]);
+}

@@ -41,7 +41,9 @@ impl Table {
     /// decimal comma. Otherwise `12,375` may be twelve and a bit.
     pub fn groups_by_commas(&self, place: usize) -> bool {
         let cells = self.rows.iter().filter_map(|(_, cells)| cells.get(place));
-        let points = Vec::from_iter(cells.filter_map(money::decimal_mark));
+        // A workbook's numbers are written out here, and not as their owner sees them.
+        let typed = cells.filter(|it| self.delimiter.is_some() || it.parse::<f64>().is_err());
+        let points = Vec::from_iter(typed.filter_map(money::decimal_mark));
         self.delimiter != Some(b';') && points.contains(&'.') && !points.contains(&',')
     }
 

@@ -89,7 +89,7 @@ impl Sheet {
     }
 
     /// Each column that is not a known one, with those of its cells that have a digit above 0, if any do.
-    pub(crate) fn unread_figures(&self) -> impl Iterator<Item = (&str, Vec<&str>)> {
+    fn unread_figures(&self) -> impl Iterator<Item = (&str, Vec<&str>)> {
         let columns =
             self.other_columns().update(|it| it.1.retain(|cell| cell.contains(|it| matches!(it, '1'..='9'))));
         columns.filter(|it| !it.1.is_empty())

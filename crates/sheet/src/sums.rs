@@ -5,7 +5,7 @@ use anyhow::{Result, bail};
 use crate::file::Mark;
 use crate::headings::{column_of, has_word};
 use crate::members::{BALANCE, LIMIT};
-use crate::money::hundredths;
+use crate::money::plain;
 use crate::{Column, Row, Sheet};
 
 /// What a pay sheet pays.
@@ -21,11 +21,10 @@ impl Sheet {
         };
         let is_plain = column_of(heading, &[&AMOUNT[..1]]).is_some();
         let is_rival = |(other, cells): &(&str, Vec<&str>)| {
-            cells.iter().any(|it| hundredths(it, false).is_some())
-                && (!is_plain || has_word(other, RESULT_WORDS))
+            cells.iter().any(|it| is_figure(it)) && (!is_plain || is_result(other))
         };
-        let mut rivals = Vec::from_iter(self.unread_figures().filter(is_rival).map(|it| it.0));
-        rivals.sort_by_key(|it| has_word(it, RESULT_WORDS));
+        let mut rivals = Vec::from_iter(self.other_columns().filter(is_rival).map(|it| it.0));
+        rivals.sort_by_key(|it| is_result(it));
         let Some(rival) = rivals.last() else { return Ok(()) };
         bail!(
             "line {}: the columns “{heading}” and “{rival}” may each give what is to be paid: head the right one “amount”, and rename or delete the other",
@@ -64,6 +63,17 @@ impl Sheet {
         }
         Ok(())
     }
+}
+
+fn is_result(heading: &str) -> bool {
+    has_word(heading, RESULT_WORDS) || column_of(heading, &[&["net_pay", "to_pay", "take_home"]]).is_some()
+}
+
+/// A sum, a count or hours, in any form, or a formula that is yet to be calculated. A date is none.
+fn is_figure(cell: &str) -> bool {
+    let cell = plain(cell);
+    let is_date = ['/', '-', '.'].iter().any(|&it| cell.split(it).count() == 3 && !cell.contains(','));
+    cell == "?" || !is_date && cell.chars().find(|it| it.is_alphanumeric()).is_some_and(char::is_numeric)
 }
 
 fn shown(hundredths: i128) -> String {

@@ -200,6 +200,7 @@ impl Fate {
             0x5a => WALLET,                     // SPARES
             0x5c => PLAN.named(StandingOrders), // STANDING_ORDERS
             0x5d => TRADE.named(Sales),         // BILLS
+            0x5e => OWN,                        // SHEET_LINES
 
             0x60 => TRADE.named(Sales),  // SALES
             0x61 => TILL.named(Takings), // ENDED_DAYS

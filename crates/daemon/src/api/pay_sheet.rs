@@ -107,12 +107,13 @@ async fn pay(
     // In one turn, so that all of it reaches the disk or none does.
     let ask = move |turn: Turn<Handset>| {
         check_holds(turn.node, payer)?;
-        let sheet = preview(&turn, payer, &entries, import, &Repeats::new(&turn, payer, &likeness, again));
+        let sheet = preview(&turn, payer, &entries, import, &Repeats::new(&turn, payer, &likeness, again)?);
         if !turn.node.is_balance_checked(payer) && !turn.node.is_checking_balance(payer) {
             turn.node.check_balance(payer, turn.now);
         }
         if accept {
             Import { faults: sheet.faults.clone(), ..Import::default() }.check().map_err(Problem::unfit)?;
+            repeats::remember(&turn, payer, &likeness, entries.iter().map(|it| it.id))?;
             let made = BTreeSet::from_iter(payments_of(turn.node, payer).iter().map(|it| it.request));
             for Entry { id, purchase, .. } in entries.into_iter().filter(|it| !made.contains(&it.id)) {
                 let made = turn.node.pay_as(turn.now, id, purchase, Terms::MayBeOld, Novelty::MayHaveChanged);

@@ -274,6 +274,9 @@ async fn set(caller: Caller, form: Result<Json<NewOrder>, JsonRejection>) -> Rep
         terms.day = day.unwrap_or(old.as_ref().and_then(|it| it.terms.day));
         terms.last_month = last_month.unwrap_or(old.as_ref().and_then(|it| it.terms.last_month));
         let order = match old.clone() {
+            Some(old) if old.is_paused(turn.node.tenancy(payer), started_at(&turn, payer)) => {
+                old.kept(Consent::Lacking).renewed(terms, first_month, consent(&turn, payer))
+            }
             Some(old) => old.renewed(terms, first_month, consent(&turn, payer)),
             None => {
                 let first_month = first_month.map_or_else(|| next_to_come(terms.day, dates), Ok)?;

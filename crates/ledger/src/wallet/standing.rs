@@ -170,13 +170,17 @@ impl StandingOrder {
         }
     }
 
-    /// The member has given its terms afresh, from the next month to be paid unless they name another.
+    /// The member has given its terms afresh. Unless they name a first month, these replace the latest terms, and begin when those did.
     pub fn renewed(self, terms: StandingTerms, first_month: Option<Month>, consent: Consent) -> Self {
         assert_eq!(terms.id(), self.terms.id());
-        let first_month = first_month.unwrap_or(self.next_month);
+        let Some(first_month) = first_month else { return Self { terms, consent, ..self } };
         // The watermark says nothing of the months before `next_month`.
         if first_month < self.next_month {
             return Self::new(terms, first_month, consent);
+        }
+        // The member has not said that they still want the old terms.
+        if self.consent == Consent::Lacking {
+            return Self { terms, consent, next_month: first_month, earlier_sums: Vec::new(), ..self };
         }
         let mut earlier_sums = self.earlier_sums.clone();
         earlier_sums.retain(|&(before, _)| before < first_month);

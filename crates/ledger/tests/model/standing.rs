@@ -236,6 +236,18 @@ fn terms_that_begin_in_a_later_month_leave_the_months_before_as_they_were() {
     assert_eq!(paid_after(None, &[(60, Some(2))]), [50, 50, 60, 60, 60]);
     assert_eq!(paid_after(None, &[(60, Some(2)), (70, Some(4))]), [50, 50, 60, 60, 70]);
     assert_eq!(paid_after(None, &[(60, Some(3)), (70, Some(1))]), [50, 70, 70, 70, 70]);
-    assert_eq!(paid_after(None, &[(60, Some(3)), (70, None)]), [70; 5]);
+    assert_eq!(paid_after(None, &[(60, Some(3)), (70, None)]), [50, 50, 50, 70, 70]);
+    assert_eq!(paid_after(Some(0), &[(60, Some(3)), (70, None)]), [50, 70, 70]);
     assert_eq!(paid_after(Some(0), &[(60, Some(3))]), [50, 60, 60]);
+}
+
+#[test]
+fn new_terms_for_a_later_month_pay_none_of_a_paused_orders_months() {
+    let mut life = Life::default();
+    life.set_terms(0);
+    let paused = life.order.unwrap().kept(Consent::Lacking);
+    assert_eq!(
+        paused.clone().renewed(paused.terms, Some(3), Consent::In(Tenure::default())).next_month(),
+        Some(3)
+    );
 }

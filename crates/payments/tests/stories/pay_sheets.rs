@@ -7,7 +7,7 @@ use crate::exchange::*;
 
 #[test]
 fn a_sheet_that_a_guests_payment_has_left_uncovered_is_held_whole_and_one_that_is_still_covered_is_paid() {
-    for (percent_spent, is_covered) in [(30, true), (70, false)] {
+    for (percent_spent, percent_by_hand, is_covered) in [(30, 0, true), (70, 0, false), (30, 20, false)] {
         let mut exchange = Exchange::in_use();
         let funds = exchange.balance(ANN) + i128::from(charter().credit_limit(ANN));
         let share = |percent| u64::try_from(funds * percent / 100).unwrap();
@@ -17,6 +17,9 @@ fn a_sheet_that_a_guests_payment_has_left_uncovered_is_held_whole_and_one_that_i
         exchange.wait_s(600);
         exchange.switch_off(GUEST);
         exchange.resume(holder);
+        if percent_by_hand > 0 {
+            exchange.pay(ANN, DAN, share(percent_by_hand));
+        }
         let lines = [1, 2, 3].map(|line| RequestId(line << 40));
         exchange.with_wallet(ANN, |wallet, turn| {
             for id in lines {

@@ -45,20 +45,19 @@ impl Payer {
     }
 
     /// A sheet's lines are accepted together, against the funds that the device knew of. If it has since passed another's
-    /// order and they no longer fit in `funds`, they are all held, so that the sheet is not paid in part.
+    /// order and they no longer fit in `funds` beside the other requests, they are all held, so that the sheet is not paid in part.
     pub fn hold_uncovered_lines(&mut self, cx: &mut Context, funds: i128) {
         if !self.account.last_was_foreign {
             return;
         }
         let is_line = |&(request, keyed): &(RequestId, &Keyed)| {
             keyed.mark == keyed.purchase.mark(request, Novelty::MayHaveChanged)
-                && !keyed.wants_release
                 && !self.confirmed.contains(&request)
         };
-        let lines = self.payments.open().filter(|(_, it)| it.stage != Stage::Held).filter(is_line);
-        let lines = Vec::from_iter(lines.map(|(request, it)| (request, i128::from(it.purchase.amount))));
-        if lines.len() > 1 && lines.iter().map(|it| it.1).sum::<i128>() > funds {
-            lines.into_iter().for_each(|(request, _)| self.hold(cx, request));
+        let waiting = || self.payments.open().filter(|(_, it)| it.stage != Stage::Held && !it.wants_release);
+        let lines = Vec::from_iter(waiting().filter(is_line).map(|(request, _)| request));
+        if lines.len() > 1 && waiting().map(|(_, it)| i128::from(it.purchase.amount)).sum::<i128>() > funds {
+            lines.into_iter().for_each(|request| self.hold(cx, request));
         }
     }
 
