@@ -39,3 +39,12 @@ test("a held text is confirmed by its button, and a late one says when it was wr
   await bend(hugo, "inbox", (text) => ({ ...text, written_s: text.stored_s - 3 * 3600 }));
   await expect(hugo.getByRole("log")).toContainText("Written about");
 });
+
+test("the button on a text behind a held one says that it may pass that over", async ({ valley }) => {
+  const [ada] = await write(valley, "At noon");
+  await ada.getByLabel("Message").fill("Bring eggs");
+  await press(ada, "Send");
+  await bend(ada, "texts", (text) => ({ ...text, delivered: false, held: true }));
+  await expect(ada.getByRole("log").getByRole("button")).toHaveText(["Send it anyway", "Send it, even without the earlier ones"]);
+  await inspect(ada, "held");
+});

@@ -12,7 +12,7 @@ import { LINE_BYTES_MAX, isSteward, takeDown, undated } from "./offers.js";
 import { picker } from "./picker.js";
 import { fetchInbox, groupKey, showUnread, unreadIn } from "./texts.js";
 import { startOfFirstTry } from "./tries.js";
-import { markSentAgain, sendButton } from "./unsent.js";
+import { markUnsent, sendButton } from "./unsent.js";
 
 /**
  * @typedef {{ id: number, recipient: string, body: string, delivered: boolean, overtaken: boolean, held: boolean }} Copy
@@ -142,7 +142,7 @@ export async function group({ id = "0" }) {
     body: [h("div.scroller", {}, log, promise), box(TEXT_BYTES_MAX, (body) => sendToGroup({ name, members, body }))],
     async refresh() {
       const texts = (await fetchGroup(TEXTS_SHOWN))?.texts ?? [];
-      markSentAgain(/** @type {*} */ (texts.flatMap(({ copies }) => copies)));
+      markUnsent(/** @type {*} */ (texts.flatMap(({ copies }) => copies)));
       showEach(log, texts.filter(({ sender }) => !me.muted.includes(sender)), groupText);
       showUnread(groupKey(id));
     },

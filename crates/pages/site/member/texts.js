@@ -9,7 +9,7 @@ import { directory } from "./directory.js";
 import { me, nameToday, personRow, time } from "./me.js";
 import { answer, markRequests, wordsOf } from "./requests.js";
 import { unreadTexts } from "./unread.js";
-import { markSentAgain, sendButton } from "./unsent.js";
+import { markUnsent, sendButton } from "./unsent.js";
 
 const TEXTS_SHOWN = 200;
 /** A text counts as read once so many have come after it. */
@@ -138,7 +138,7 @@ export function chat({ name = "", archived }) {
       const { all, hasOlder } = await next();
       if (!archived) showUnread(all[0]?.name);
       writing.see(all);
-      markSentAgain(all);
+      markUnsent(all);
       await markRequests(name, all);
       showEach(log, all.slice(-last), bubble);
       older.hidden = !hasOlder;

@@ -384,6 +384,7 @@ export default {
   "Send a bill": "أرسل فاتورة",
   "Send again": "أرسل ثانية",
   "Send it anyway": "أرسلها على أي حال",
+  "Send it, even without the earlier ones": "أرسلها ولو من دون الرسائل السابقة",
   "Send the bill": "أرسل الفاتورة",
   "Send the request": "أرسل الطلب",
   "Sent": "المرسَلة",

@@ -384,6 +384,7 @@ export default {
   "Send a bill": "Enviar una factura",
   "Send again": "Enviar de nuevo",
   "Send it anyway": "Enviarlo de todos modos",
+  "Send it, even without the earlier ones": "Enviarlo, aunque sea sin los anteriores",
   "Send the bill": "Enviar la factura",
   "Send the request": "Enviar la solicitud",
   "Sent": "Enviadas",
