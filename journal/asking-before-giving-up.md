@@ -32,4 +32,6 @@ The random plays demanded order, and took any text as rightly overtaken once any
    Both disks and the reader's are the same in the two, but for clocks, which may be wrong by any amount across a restart. Storing *x* breaks the order in the first, and giving it up loses it in the second. Only the member knows. It is delayed, and not lost.
    The same holds if X has run throughout and the reader has restarted since *x* was written: it cannot say how long it was off.
 3. **A text that is written on an image from before a takeover is outranked,** if the member takes the account back without confirming it, and either handset restarts before it is judged. Both disks are then as if a lost handset had been found, whose text is truly the older. By tenure it is. By the clock it is not.
-4. **A text that is on no disk is gone:** its writer's handset was lost with no backup of it, or both of its copies were ruined.
+   It could be held instead, at the price of a question for the member whenever a lost handset or an old backup comes back. `a_text_that_is_written_on_an_old_image_outlasts…` is expected to fail.
+4. **A text that is on no disk is gone:** its writer's handset was lost with no backup of it, or both of its copies were ruined. In the second case the rest of its life's run goes back too.
+5. **Two replacements' texts from 0.5.0** have [no order](bugs/842-the-upgrade-gave-up-a-text.md).

@@ -16,3 +16,4 @@ Data of 0.5.0 passes through format 16, so one rewrite mends it and what 0.6.0 h
 
 ## What is left
 0.5.0 recorded no order among replacements. If two of them wrote to one reader, and the earlier one's text still waits, on its disk or in its backup, it is stored behind the later one's unless the reader has had a text since the upgrade. 0.5.0 stored it too, and marked it.
+The two histories leave the same disks, so the choice was between this and holding every such text. `the_texts_of_two_replacements_from_before_tenures_arrive_in_order` is expected to fail.

@@ -294,7 +294,7 @@ fn a_text_with_no_tenure_does_not_overtake_the_next_after_a_second_takeover() {
 
 /// A proof names only so many lives, so the reader cannot see the tenure of the next text that has one.
 #[test]
-fn no_text_is_given_up_nor_after_twenty_restarts_in_one_takeover() {
+fn texts_with_no_tenure_all_arrive_after_twenty_restarts_in_one_takeover() {
     let bodies = Vec::from_iter((0..=20).map(|it| format!("Text {it}")));
     for mut valley in valleys() {
         valley.go_blank(ANN);
@@ -409,6 +409,39 @@ fn a_text_that_is_written_on_an_old_image_is_not_given_up_when_its_member_takes_
         valley.confirm(ANN, RequestId(1));
         assert_eq!(shown(&mut valley), ["Blank", "New"]);
     }
+}
+
+/// After the restart both disks are as if a lost handset had been found, whose text is truly the older.
+#[test]
+#[should_panic(expected = "a text was given up")]
+fn a_text_that_is_written_on_an_old_image_outlasts_a_restart_and_the_taking_back() {
+    let [_, mut valley] = valleys();
+    valley.answers_for_members = false;
+    valley.back_up(ANN);
+    valley.go_blank(ANN);
+    send(&mut valley, "Blank");
+    valley.restore(ANN);
+    send(&mut valley, "New");
+    valley.restart(ANN);
+    valley.take_over(ANN);
+    valley.run(HOUR);
+    assert!(!valley.post(ANN).outbox()[0].overtaken, "a text was given up");
+}
+
+/// As the upgrade leaves them: the waiting text has no tenure, and the one that is stored has the first.
+#[test]
+#[should_panic(expected = "texts arrive in the sender's order")]
+fn the_texts_of_two_replacements_from_before_tenures_arrive_in_order() {
+    let [_, mut valley] = valleys();
+    valley.swap_with_spare(ANN);
+    valley.set_tenancy(ANN, Tenancy::TakingOver);
+    valley.write(ANN, BOB, "Earlier");
+    valley.swap_with_spare(ANN);
+    send(&mut valley, "Later");
+    valley.swap_with_spare(ANN);
+    valley.restart(ANN);
+    valley.take_over(ANN);
+    valley.run(HOUR);
 }
 
 /// Two copies of one disk share a tenure. Bob sees the same whichever wrote first.
