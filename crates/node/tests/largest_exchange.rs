@@ -264,6 +264,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
                 is_waking: true,
                 started: Some(Stamp(u32::MAX)),
                 has_forgotten: true,
+                loss: Some(tag),
                 wants_pledges: true,
                 of: trip.visited,
                 holding,

@@ -145,6 +145,7 @@ struct Network {
     date_set_back: Duration,
     is_date_known: bool,
     has_time: bool,
+    false_date: Option<Time>,
 }
 
 impl Carrier for Network {
@@ -190,7 +191,7 @@ impl Carrier for Network {
     }
 
     fn date(&self, reading: Time) -> Time {
-        reading + self.clock_lag - self.date_set_back
+        self.false_date.unwrap_or(reading + self.clock_lag - self.date_set_back)
     }
 
     fn has_time(&self) -> bool {
@@ -272,7 +273,10 @@ pub struct Exchange {
     /// Whether a relay has borne the date out.
     pub is_date_known: bool,
     /// A node that has only its own clock to go by.
-    timeless: Option<Address>,
+    /// It has no time by radio.
+    pub timeless: Option<Address>,
+    /// It takes this for the date.
+    misled: Option<(Address, Time)>,
     pub disks: BTreeMap<Address, Disk>,
     /// Every message sent, lost or not.
     pub said: Vec<(Address, Address, Message)>,
@@ -339,6 +343,7 @@ impl Exchange {
             date_set_back: Duration::ZERO,
             is_date_known: true,
             timeless: None,
+            misled: None,
             disks: BTreeMap::new(),
             said: Vec::new(),
             last_urgency: BTreeMap::new(),
@@ -487,6 +492,7 @@ impl Exchange {
                 date_set_back: self.date_set_back,
                 is_date_known: self.is_date_known,
                 has_time: self.timeless != Some(node),
+                false_date: self.misled.filter(|it| it.0 == node).map(|it| it.1),
             },
             dice,
             effects: &mut effects,
@@ -670,12 +676,13 @@ impl Exchange {
         }
     }
 
-    /// The same, while that witness has no time by radio, and so votes even for a postdated batch.
+    /// The same, while that witness takes the stamp for the date, and so votes even for a postdated batch.
     pub fn insist(&mut self, clerk: Address, witness: Address, submission: Submission) {
-        self.timeless = Some(witness);
+        let date = submission.batch.stamp.time();
+        self.misled = Some((witness, date)).filter(|_| date.abs_diff(self.now - self.date_set_back) <= harrow_ledger::papers::DAY);
         self.submit_stubbornly(clerk, witness, submission);
         self.wait_s(0);
-        self.timeless = None;
+        self.misled = None;
     }
 
     /// Ann's altered handset is its own clerk, and dates the batch as it likes. Returns what would show it to the payee.

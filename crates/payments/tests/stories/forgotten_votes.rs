@@ -2,6 +2,7 @@
 
 mod chains;
 mod exclusions;
+mod fences;
 mod old_images;
 mod thaws;
 
@@ -433,7 +434,7 @@ fn and_though_a_cheat_has_dated_the_batch_after_their_wiping() {
 /// The two late voters see a batch that is new, and the five see no first tour. See `docs/waking.md`.
 #[test]
 #[should_panic(expected = "second certificate")]
-fn and_though_its_first_voter_had_no_date_to_check_that_by() {
+fn three_wiped_witnesses_keep_to_their_votes_though_the_first_had_a_false_date() {
     let findings = findings_after_unheard_votes(true, |exchange| wipe(exchange, &[0, 1, 2]));
     assert_eq!(findings, [""; 0], "a number is certified twice");
 }

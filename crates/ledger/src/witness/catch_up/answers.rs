@@ -30,12 +30,10 @@ impl Question {
 
 impl WitnessCore {
     /// A peer's question may show that it has lost its memory, so that its earlier answers count for nothing.
-    pub fn hear_question(&mut self, context: &mut Context, peer: Seat, question: &Question) {
+    /// Says whether it may be answered.
+    pub fn hear_question(&mut self, context: &mut Context, peer: Seat, question: &Question) -> bool {
         if question.is_waking {
             self.fence.note_start(context, peer, question.started);
-        }
-        if question.has_forgotten {
-            self.fence.note_loss(context, peer);
         }
         if let Some(comparison) = self.catch_up.comparisons.get_mut(&peer)
             && question.has_forgotten
@@ -43,6 +41,7 @@ impl WitnessCore {
         {
             comparison.memory = Memory::Lost;
         }
+        question.loss.is_none_or(|name| self.fence.hear_of_loss(context, peer, name))
     }
 
     /// What `peer` lacks, or `None` if its sketch is too short to tell, and the tag that authenticates that.

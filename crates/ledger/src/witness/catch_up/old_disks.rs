@@ -66,6 +66,8 @@ impl WitnessCore {
         let state = &mut self.catch_up;
         if state.memory == Memory::Lost || state.forgot_until == Some(UNTIL_WAKING) {
             FORGOT_UNTIL.put(context.writes, &self.ward, state.forgot_until.insert(Stamp::at(context.date)));
+            // It has forgotten its peers' losses too.
+            self.fence.note_loss(context, self.seat);
         }
     }
 }

@@ -37,6 +37,8 @@ pub struct Question {
     pub started: Option<Stamp>,
     /// The asker's memory is [`Memory::Lost`], which it may have found out since it last answered.
     pub has_forgotten: bool,
+    /// A name for that loss, for as long as the asker is waking from it or has doubts from it. Peers fence each off once.
+    pub loss: Option<Nonce>,
     /// The asker is waking, or has doubts left from that, and wants the peer's locks in full.
     pub wants_pledges: bool,
     /// Who is to answer.
@@ -114,6 +116,9 @@ impl Wire for Question {
         if self.is_waking {
             self.started.emit(to, charter);
         }
+        if self.wants_pledges {
+            self.loss.emit(to, charter);
+        }
         self.of.emit(to, charter);
         (*salt, *is_of_tail).emit(to, charter);
         emit_position(to, Some(*from).filter(|&from| from > 0));
@@ -126,6 +131,7 @@ impl Wire for Question {
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (is_waking, has_forgotten, wants_pledges) = (from.flag()?, from.flag()?, from.flag()?);
         let started = if is_waking { Wire::parse(from, charter)? } else { None };
+        let loss = if wants_pledges { Wire::parse(from, charter)? } else { None };
         let (of, (salt, is_of_tail)) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         let (start, until) = (parse_position(from)?.unwrap_or(0), parse_position(from)?);
         let (sketch, locks_from) = Wire::parse(from, charter)?;
@@ -133,7 +139,7 @@ impl Wire for Question {
         let locks = Wire::parse(from, charter)?;
         until
             .is_none_or(|until| start <= until)
-            .then_some(Self { is_waking, started, has_forgotten, wants_pledges, of, holding, locks })
+            .then_some(Self { is_waking, started, has_forgotten, loss, wants_pledges, of, holding, locks })
             .ok_or(Malformed)
     }
 }

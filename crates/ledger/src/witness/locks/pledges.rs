@@ -49,6 +49,10 @@ impl Locks {
         self.doubts.pledges().next().is_some()
     }
 
+    pub(in crate::witness) fn has_doubts_from_a_loss(&self) -> bool {
+        self.doubts.after_a_loss().next().is_some()
+    }
+
     /// Whether it makes no difference by now if the witness gave this pledge.
     pub(in crate::witness) fn is_moot(&self, pledge: &Pledge, books: &Books) -> bool {
         let (payer, seq) = pledge.number();

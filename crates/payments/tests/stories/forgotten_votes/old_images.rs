@@ -59,7 +59,7 @@ fn vouch_where_asked(exchange: &mut Exchange) -> usize {
     asked.len()
 }
 
-fn count_voters(exchange: &Exchange) -> usize {
+pub fn count_voters(exchange: &Exchange) -> usize {
     exchange.witnesses(ANN).iter().filter(|it| !open_votes(&exchange.disks[it]).unwrap().is_empty()).count()
 }
 
@@ -249,56 +249,4 @@ fn doubts_from_nightly_power_cuts_end_once_the_seventh_seat_is_back() {
     restart(&mut exchange, &[6]);
     exchange.wait_s(3 * 3600);
     assert_eq!(exchange.outcome(request), Some(Completed));
-}
-
-/// The five see three restarts in turn with two relays dead, and the two see a slow tour.
-#[test]
-#[should_panic(expected = "two orders have five votes")]
-fn three_keep_to_votes_that_each_has_lost_before_the_next_was_cast() {
-    let mut exchange = exchange();
-    let (witnesses, images) = (exchange.witnesses(ANN), exchange.disks.clone());
-    let first = submission(&exchange, order(ANN, 0, BEN, LIMIT), ANN);
-    let away = [5, 6].map(|seat| exchange.pause(witnesses[seat]));
-    for (seat, witness) in witnesses[..3].iter().enumerate() {
-        submit_only_to(&mut exchange, &first, &[seat]);
-        exchange.heal();
-        exchange.restart_from(*witness, images[witness].clone());
-        exchange.wait_s(600);
-    }
-    let rival = submission(&exchange, order(ANN, 0, CAT, LIMIT), ANN);
-    submit_among(&mut exchange, &witnesses[..5], &rival);
-    away.into_iter().for_each(|it| exchange.resume(it));
-    submit_only_to(&mut exchange, &first, &[5, 6]);
-    assert_eq!(exchange.audit().balances[&CAT], 0, "two orders have five votes");
-}
-
-/// The four see a slow batch and one restart. Then the five see two more restarts, with two relays dead.
-#[test]
-#[should_panic(expected = "two orders have five votes")]
-fn and_to_votes_of_which_only_the_first_was_lost_before_the_fifth() {
-    let mut exchange = exchange();
-    exchange.switch_off(handset(BEN));
-    let (witnesses, images) = (exchange.witnesses(ANN), exchange.disks.clone());
-    let first = submission(&exchange, order(ANN, 0, BEN, LIMIT), ANN);
-    let vote_apart = |exchange: &mut Exchange, seats: &[usize]| {
-        exchange.lose(|from, _, _| from != GUEST);
-        seats.iter().for_each(|&it| exchange.submit_stubbornly(GUEST, witnesses[it], first.clone()));
-        exchange.wait_s(1);
-        assert_eq!(count_voters(exchange), seats.len());
-        chains::only_catch_up(exchange);
-    };
-    let put_back = |exchange: &mut Exchange, seats: &[Address]| {
-        seats.iter().for_each(|it| exchange.restart_from(*it, images[it].clone()));
-        exchange.wait_s(600);
-    };
-    vote_apart(&mut exchange, &[0]);
-    kill(&mut exchange, &[0]);
-    exchange.wait_s(300);
-    put_back(&mut exchange, &witnesses[..1]);
-    vote_apart(&mut exchange, &[1, 2, 5, 6]);
-    kill(&mut exchange, &[5, 6]);
-    put_back(&mut exchange, &witnesses[1..3]);
-    let rival = submission(&exchange, order(ANN, 0, CAT, LIMIT), ANN);
-    submit_among(&mut exchange, &witnesses[..5], &rival);
-    assert_eq!(exchange.audit().balances[&CAT], 0, "two orders have five votes");
 }

@@ -32,8 +32,8 @@ impl CatchUp {
         question: &Question,
     ) {
         self.hear_of_waking(turn, me, peer, question.is_waking);
-        me.core.hear_question(&mut turn.context(), peer, question);
-        if !question.of.contains(me.seat) || question.is_too_long() {
+        let may_answer = me.core.hear_question(&mut turn.context(), peer, question);
+        if !may_answer || !question.of.contains(me.seat) || question.is_too_long() {
             return;
         }
         // It may be heard on its way and again at its end, or be asked again while the answer is in a queue.
