@@ -282,6 +282,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
             ward,
             excerpts: vec![Excerpt {
                 is_lost: true,
+                hash_before: Some(Default::default()),
                 held: Stretch {
                     first: seq,
                     spent_before: total,
@@ -389,7 +390,10 @@ fn a_piece_of_history_fits_in_a_parcel() {
     };
     let held =
         Stretch { first: seq, spent_before: 1 << 53, endings: vec![Ending::Settled(order, Stamp::at(NOW))] };
-    let excerpts = vec![Excerpt { is_lost: true, held, origin: seq }; NUMBERS_PER_QUERY];
+    let excerpts = vec![
+        Excerpt { is_lost: true, held, hash_before: Some(Default::default()), origin: seq };
+        NUMBERS_PER_QUERY
+    ];
     let bytes = Message::Archive { ward: WARD, excerpts, tag: Nonce(0) }.to_bytes(&CHARTER).len();
     assert!(bytes <= Parcel::BYTES_MAX, "{bytes}");
 }

@@ -62,6 +62,9 @@ impl Checkpoint {
         if bits.left() >= 8 {
             paid.values().try_for_each(|_| bits.fixed(48).map(drop))?;
         }
+        if bits.left() >= 8 {
+            let _histories = list(&mut bits, |bits| Ok((bits.number(0, U32)?, array::<16>(bits)?)))?;
+        }
         bits.finish()?;
         ensure!(
             (accounts.values().map(|it| it.0).sum(), claims.values().sum()) == (numbers, rounds),

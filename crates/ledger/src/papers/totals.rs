@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 
 use harrow_charter::{Amount, Charter, MemberId, WardId};
 
-use super::{Cut, Height, Order, Record, Stamp, Total};
+use super::{Cut, Height, HistoryHash, Order, Record, SignedHistory, Stamp, Total};
 use crate::rules::{Round, Seq};
 
 /// One account, as far as its numbers are settled or bypassed without a gap.
@@ -59,6 +59,8 @@ pub struct Totals {
     pub claims: BTreeMap<MemberId, Claimed>,
     /// The other side of the same payments, by payee.
     pub paid: BTreeMap<MemberId, Total>,
+    /// No rule of voting reads these. They let a wiped witness check the history that it copies.
+    pub histories: BTreeMap<MemberId, SignedHistory>,
     /// Only in an earlier release's totals: a floor under the members' takings from each other ward.
     pub proven: BTreeMap<(MemberId, WardId), i128>,
 }
@@ -137,6 +139,11 @@ impl Totals {
         for number @ &(payer, seq) in BTreeSet::from_iter(orders.keys().chain(&unused)) {
             if seq == totals.account(payer).next {
                 let (account, order) = (totals.accounts.entry(payer).or_default(), orders.get(number));
+                let history = totals
+                    .histories
+                    .entry(payer)
+                    .or_insert(SignedHistory { since: seq, hash: HistoryHash::default() });
+                history.hash = history.hash.then(account.spent, order.copied());
                 account.next += 1;
                 order.inspect(|order| account.count(order));
                 totals.claims.remove(&payer);

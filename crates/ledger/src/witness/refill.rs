@@ -1,8 +1,9 @@
 //! Getting back what a copied checkpoint counts. The witness votes meanwhile, but has not *caught up*.
 //!
 //! It first fetches the records that its peers keep, by comparing logs, and then copies the history. Archived orders bear
-//! no signature, and the witness will sign for them in a reissue, so it believes each on the word of three peers.
-//! Two will do where the other four say that they have lost it too: if both lied, the ward would have no sound seat at all.
+//! no signature of their own, and the witness will sign for them in a reissue. So it believes those that hash to what the
+//! checkpoint signs, from any one peer. Older ones take the word of three peers. Two will do where the other four say that
+//! they have lost it too: if both lied, the ward would have no sound seat at all.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -10,9 +11,9 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{Charter, QUORUM, SEATS, WardId};
 
-use super::books::{Ending, Found, Span, Stretch};
+use super::books::{Books, Ending, Found, Span, Stretch};
 use super::{Salt, WitnessCore};
-use crate::papers::{Nonce, Seat, Seats, Wire};
+use crate::papers::{HistoryHash, Nonce, Seat, Seats, Wire};
 use crate::rules::{Seq, VOUCHERS};
 use crate::wire_fields;
 
@@ -47,12 +48,14 @@ wire_fields!(ArchiveQuery { salt, spans });
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Excerpt {
     pub held: Stretch,
+    /// Of the account's numbers before those.
+    pub hash_before: Option<HistoryHash>,
     /// The span's numbers before this were closed by a release that kept no history.
     pub origin: Seq,
     /// It lacks some of the later ones, and is refilling too.
     pub is_lost: bool,
 }
-wire_fields!(Excerpt { held, origin, is_lost });
+wire_fields!(Excerpt { held, hash_before, origin, is_lost });
 
 /// One pass over the gaps in the archive, from the last account's latest number down.
 #[derive(Default)]
@@ -134,9 +137,10 @@ impl WitnessCore {
                     _ => stamp.0 ^= 1 << 20,
                 }
             }
+            let hash_before = self.books.hash_before(span.member, held.first);
             let origin = self.books.history_origin(span.member).clamp(span.from, span.until);
             let is_lost = self.is_missing_records() && (origin..span.until).any(|seq| held.at(seq).is_none());
-            Excerpt { held, origin, is_lost }
+            Excerpt { held, hash_before, origin, is_lost }
         };
         let excerpts = query.spans.iter().map(excerpt).collect();
         let tag = self.excerpts_tag(peer, self.seat, query, &excerpts, charter);
@@ -182,14 +186,25 @@ impl WitnessCore {
         let absent = self.answered().peers.with(self.seat).others();
         let Refill::History(search) = &mut self.refill else { return false };
         let Some(query) = &search.query else { return false };
-        let weigh =
-            |(place, &span)| Verdict::on(span, search.answers.values().map(|it| &it[place]).collect());
+        // A span's proof runs through the later ones, which come first.
+        let mut known = search.found.clone();
+        let weigh = |(place, &span)| {
+            let verdict = Verdict::on(
+                span,
+                search.answers.values().map(|it| &it[place]).collect(),
+                &self.books,
+                &known,
+            );
+            known.extend(verdict.found.clone());
+            verdict
+        };
         let verdicts = Vec::from_iter(query.spans.iter().enumerate().map::<Verdict, _>(weigh));
         let is_last_word = search.answers.len() >= PEERS_MIN && absent.iter().all(|it| silent.contains(it));
         if !is_last_word && verdicts.iter().any(|it| it.shortfall.is_some() || it.is_stamp_disputed) {
             return false;
         }
-        for Verdict { span, origin, found, shortfall, .. } in verdicts {
+        for Verdict { span, origin, found, shortfall, anchor, .. } in verdicts {
+            anchor.into_iter().for_each(|(seq, hash)| self.books.anchor(span.member, seq, hash, writes));
             search.leaves_remainder |= shortfall.is_some_and(|it| it <= absent.count());
             let is_at_origin = span.from < origin && !found.contains_key(&(span.member, span.from));
             if span.from < origin {
@@ -203,11 +218,13 @@ impl WitnessCore {
     }
 }
 
-/// What three peers say of one span.
+/// What the checkpoint proves of one span, or else what three peers say.
 struct Verdict {
     span: Span,
     origin: Seq,
     found: Found,
+    /// The first number that is proven, and the hash of all before it.
+    anchor: Option<(Seq, HistoryHash)>,
     /// If they agree on no ending for some number, the fewest more that would do. Nobody need have any before the origin.
     shortfall: Option<usize>,
     /// Fewer than three gave some order the stamp that was found, so it may be two liars'.
@@ -215,26 +232,39 @@ struct Verdict {
 }
 
 impl Verdict {
-    fn on(span: Span, excerpts: Vec<&Excerpt>) -> Self {
+    fn on(span: Span, excerpts: Vec<&Excerpt>, books: &Books, known: &Found) -> Self {
+        let proofs = excerpts
+            .iter()
+            .filter_map(|it| Some((books.proves(span, (&it.held, it.hash_before), known)?, it)));
+        let proof = proofs.min_by_key(|(first, _)| *first);
+        let anchor = proof.and_then(|(first, it)| Some((first, it.hash_before?)));
+        let anchor = anchor.filter(|(first, _)| books.signed_since(span.member) < Some(*first));
         let mut origins = Vec::from_iter(excerpts.iter().map(|it| it.origin));
         origins.sort_unstable();
         let origin = origins.iter().nth_back(VOUCHERS - 1).copied().unwrap_or(0);
         let mut verdict =
-            Self { span, origin, found: Found::new(), shortfall: None, is_stamp_disputed: false };
+            Self { span, origin, found: Found::new(), anchor, shortfall: None, is_stamp_disputed: false };
         for seq in span.from..span.until {
             // Sound seats can hold different certificates for one order, so its stamp is the median of theirs.
             let mut given = Vec::from_iter(excerpts.iter().filter_map(|it| it.held.at(seq)));
+            let is_like =
+                |one: &(i128, Ending), other: &(i128, Ending)| one.0 == other.0 && one.1.is_like(&other.1);
+            let proven = proof.filter(|(first, _)| *first <= seq).and_then(|(_, it)| it.held.at(seq));
+            given.retain(|it| proven.as_ref().is_none_or(|proven| is_like(proven, it)));
             given.sort();
-            let alike = given.chunk_by(|one, other| one.0 == other.0 && one.1.is_like(&other.1));
+            let alike = given.chunk_by(is_like);
             let most = alike.max_by_key(|it| it.len()).unwrap_or_default();
             let losers = excerpts.iter().filter(|it| it.is_lost && it.held.at(seq).is_none()).count();
-            let needed = if losers + 1 >= QUORUM { SEATS - QUORUM } else { VOUCHERS };
-            if most.len() >= needed {
+            let is_widely_lost = losers + 1 >= QUORUM;
+            let is_signed = books.signed_since(span.member).is_some_and(|since| since <= seq);
+            let needed = if is_widely_lost { SEATS - QUORUM } else { VOUCHERS };
+            if proven.is_some() || most.len() >= needed {
                 let median = &most[most.len() / 2];
                 verdict.is_stamp_disputed |= most.iter().filter(|it| *it == median).count() < VOUCHERS;
                 verdict.found.insert((span.member, seq), median.clone());
             } else if seq >= origin || !most.is_empty() {
-                verdict.shortfall = verdict.shortfall.into_iter().chain([needed - most.len()]).min();
+                let more = if is_signed && is_widely_lost { 1 } else { needed - most.len() };
+                verdict.shortfall = verdict.shortfall.into_iter().chain([more]).min();
             }
         }
         verdict

@@ -317,3 +317,39 @@ fn a_ward_does_not_go_back_to_a_checkpoint_that_five_signed_and_that_counts_less
     }
     assert_can_spend(&mut exchange, BEN, LIMIT + 600);
 }
+
+/// Had five signed both, each half of the ward would hold to its own, and they could not compare their logs.
+#[test]
+fn a_witness_signs_no_second_checkpoint_at_the_height_of_one_that_it_signed_before_the_upgrade() {
+    let mut exchange = without_checkpoints();
+    for _ in 0..2 {
+        exchange.pay(ANN, BEN, 1);
+        exchange.wait_s(60);
+    }
+    let (ward, witness) = (exchange.charter.member(ANN).ward, exchange.witnesses(ANN)[1]);
+    let earlier =
+        ClosedBooks::unsigned(ward, Totals { histories: BTreeMap::new(), ..totals_of(&exchange, [0]) });
+    put_row(&mut exchange, witness, Table::new(0x17), &ward, &earlier);
+    exchange.wait_s(600);
+    let drafts = [0..1, 0..2].map(|places| draft(&exchange, totals_of(&exchange, places)));
+    assert_eq!(drafts.map(|it| signs(&mut exchange, witness, it)), [false, true]);
+}
+
+#[test]
+fn a_ward_goes_on_from_a_checkpoint_that_signs_no_history_and_signs_that_of_its_later_orders() {
+    let mut exchange = without_checkpoints();
+    exchange.pay(ANN, BEN, 1);
+    exchange.wait_s(60);
+    let (ward, witnesses) = (exchange.charter.member(ANN).ward, exchange.witnesses(ANN));
+    let mut earlier =
+        ClosedBooks::unsigned(ward, Totals { histories: BTreeMap::new(), ..totals_of(&exchange, [0]) });
+    sign(&exchange, &mut earlier.checkpoint, &witnesses[..QUORUM]);
+    witnesses
+        .into_iter()
+        .for_each(|witness| put_row(&mut exchange, witness, Table::new(0x13), &ward, &earlier));
+    exchange.heal();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    let since = witnesses.map(|it| closed(&exchange, it).unwrap().totals().histories[&ANN].since);
+    assert_eq!(since, [1; 7]);
+}

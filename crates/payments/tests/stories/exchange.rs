@@ -679,7 +679,8 @@ impl Exchange {
     /// The same, while that witness takes the stamp for the date, and so votes even for a postdated batch.
     pub fn insist(&mut self, clerk: Address, witness: Address, submission: Submission) {
         let date = submission.batch.stamp.time();
-        self.misled = Some((witness, date)).filter(|_| date.abs_diff(self.now - self.date_set_back) <= harrow_ledger::papers::DAY);
+        self.misled = Some((witness, date))
+            .filter(|_| date.abs_diff(self.now - self.date_set_back) <= harrow_ledger::papers::DAY);
         self.submit_stubbornly(clerk, witness, submission);
         self.wait_s(0);
         self.misled = None;

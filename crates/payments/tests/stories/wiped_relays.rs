@@ -193,11 +193,62 @@ fn five_that_were_wiped_in_haste_get_the_history_back_from_the_other_two() {
     assert_history_outlives_haste(5);
 }
 
-/// It could be a liar, whose made-up order the six would then reissue.
 #[test]
-#[should_panic(expected = "the history is lost")]
-fn and_six_get_it_back_from_the_seventh() {
+fn six_that_were_wiped_in_haste_get_the_history_back_from_the_seventh() {
     assert_history_outlives_haste(6);
+}
+
+#[test]
+fn six_that_were_wiped_in_haste_wait_for_the_seventh_while_it_is_silent() {
+    let mut exchange = with_a_long_history();
+    let [wiped, .., whole] = exchange.witnesses(ANN);
+    wipe_in_haste(&mut exchange, 6);
+    exchange.lose(move |from, _, it| from == whole && matches!(it, Message::Archive { .. }));
+    exchange.wait_s(2 * DAY_S);
+    assert!(!has_caught_up(&exchange, wiped));
+    exchange.heal();
+    exchange.wait_s(2 * DAY_S);
+    assert!(has_caught_up(&exchange, wiped) && archive(&exchange, wiped) == archive(&exchange, whole));
+}
+
+/// The six would reissue a made-up order. A liar gives one to the first seat, and the rest hear nothing.
+#[test]
+fn six_that_were_wiped_in_haste_take_no_false_order_from_the_seventh() {
+    let mut exchange = with_a_long_history();
+    let [wiped, .., liar] = exchange.witnesses(ANN);
+    wipe_in_haste(&mut exchange, 6);
+    exchange.lose(|_, _, it| matches!(it, Message::Archive { .. }));
+    exchange.wait_s(DAY_S);
+    exchange.start_lying(liar);
+    exchange.lose(move |from, to, it| from == liar && to != wiped && matches!(it, Message::Archive { .. }));
+    exchange.said.clear();
+    exchange.wait_s(2 * DAY_S);
+    let is_lie = |it: &Message| matches!(it, Message::Archive { excerpts, .. } if !excerpts.is_empty());
+    assert!(exchange.said.iter().any(|(from, to, it)| (*from, *to) == (liar, wiped) && is_lie(it)));
+    assert_eq!(archive(&exchange, wiped), [[0; 0]; 0]);
+}
+
+/// The last seat to be left has itself copied the history, with the hash of the orders that are no longer kept.
+#[test]
+fn a_history_whose_oldest_orders_have_been_dropped_comes_back_from_one_seat() {
+    for is_a_copy in [false, true] {
+        let mut exchange = Exchange::new();
+        for _ in 0..2 {
+            for _ in 0..600 {
+                exchange.pay(ANN, BEN, 1);
+                exchange.wait_s(30);
+            }
+            exchange.wait_s(WEEK_S);
+        }
+        let [wiped, .., whole] = exchange.witnesses(ANN);
+        let before = archive(&exchange, whole);
+        assert_eq!(before.len(), 17);
+        wipe(&mut exchange, if is_a_copy { &[&[6]] } else { &[] });
+        wipe_in_haste(&mut exchange, 6);
+        exchange.heal();
+        exchange.wait_s(3 * DAY_S);
+        assert!(archive(&exchange, wiped) == before, "the history is lost");
+    }
 }
 
 /// No disk is left that holds them, since a relay votes before it has fetched what its checkpoint counts.

@@ -8,7 +8,7 @@ use harrow_charter::{Amount, MemberId, WardId};
 use serde::Deserialize;
 
 use crate::papers::total::{SHORT_DIGEST_BITS, emit_sum, parse_sum};
-use crate::papers::{AccountState, Claimed, Stamp, Total, Totals};
+use crate::papers::{AccountState, Claimed, HistoryHash, SignedHistory, Stamp, Total, Totals};
 use crate::rules::Seq;
 
 /// As releases up to 0.3 wrote them, in postcard. The earliest had only the first three fields.
@@ -48,8 +48,15 @@ impl Totals {
         });
         // Releases up to 0.4 ended here.
         let high_bits = self.paid.values().map(|total| total.digest >> SHORT_DIGEST_BITS);
-        if high_bits.clone().any(|bits| bits != 0) {
+        if high_bits.clone().any(|bits| bits != 0) || !self.histories.is_empty() {
             high_bits.for_each(|bits| to.fixed(bits, u64::BITS - SHORT_DIGEST_BITS));
+        }
+        // And those up to 0.6 here.
+        if !self.histories.is_empty() {
+            emit_by_member(&self.histories, &mut to, |history, to| {
+                to.number(history.since.into(), 0);
+                to.bytes(&history.hash.0);
+            });
         }
         to.finish()
     }
@@ -74,7 +81,13 @@ impl Totals {
                 total.digest |= from.fixed(u64::BITS - SHORT_DIGEST_BITS)? << SHORT_DIGEST_BITS;
             }
         }
-        from.finish().map(|()| Self { accounts, claims, paid, proven: BTreeMap::new() })
+        let history =
+            |from: &mut Reader| Ok(SignedHistory { since: from.small(0)?, hash: HistoryHash(from.array()?) });
+        let histories = match from.clone().finish() {
+            Ok(()) => BTreeMap::new(),
+            Err(_) => parse_by_member(&mut from, history)?,
+        };
+        from.finish().map(|()| Self { accounts, claims, paid, histories, proven: BTreeMap::new() })
     }
 
     pub(in crate::papers) fn from_dated(bytes: &[u8]) -> Result<Self, Malformed> {
@@ -86,7 +99,7 @@ impl Totals {
         let total =
             |(payee, sum)| (payee, Total { sum, digest: digests.get(&payee).map_or(0, |&it| it.into()) });
         let (accounts, paid) = (accounts.into_iter().map(account), paid.into_iter().map(total));
-        Ok(Self { accounts: accounts.collect(), claims: BTreeMap::new(), paid: paid.collect(), proven })
+        Ok(Self { accounts: accounts.collect(), paid: paid.collect(), proven, ..Self::default() })
     }
 }
 

@@ -10,6 +10,7 @@ use harrow_charter::{MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::Books;
+use super::proofs::{Anchors, load_anchors};
 use crate::papers::{Order, RecordKey, Stamp};
 use crate::rules::Seq;
 
@@ -73,6 +74,7 @@ impl Page {
 pub(super) struct Archive {
     pages: BTreeMap<(MemberId, Seq), Page>,
     origins: Option<BTreeMap<MemberId, Seq>>,
+    pub(super) anchors: Anchors,
 }
 
 impl Archive {
@@ -81,6 +83,7 @@ impl Archive {
         Ok(Self {
             pages: own.map(|((_, member, number), page)| ((member, number), page)).collect(),
             origins: ORIGINS.load::<BTreeMap<_, _>>(disk)?.remove(&ward),
+            anchors: load_anchors(ward, disk)?,
         })
     }
 
@@ -171,8 +174,18 @@ impl Books {
             let ended = (logged.first..=last).filter_map(|seq| Some(((member, seq), logged.at(seq)?)));
             self.file(&mut ended.collect(), None, writes);
             let too_old = (member, 0)..(member, oldest_page_kept(last + 1));
+            let oldest = too_old.end.1 * NUMBERS_PER_PAGE;
+            let hash = self
+                .archive
+                .pages
+                .range(too_old.clone())
+                .next()
+                .and_then(|_| self.hash_before(member, oldest));
             for ((_, number), _) in self.archive.pages.extract_if(too_old, |_, _| true) {
                 PAGES.remove(writes, &(self.ward, member, number));
+            }
+            if let Some(hash) = hash {
+                self.anchor(member, oldest, hash, writes);
             }
         }
     }

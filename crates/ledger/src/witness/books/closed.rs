@@ -17,6 +17,7 @@ static NO_TOTALS: Totals = Totals {
     accounts: BTreeMap::new(),
     claims: BTreeMap::new(),
     paid: BTreeMap::new(),
+    histories: BTreeMap::new(),
     proven: BTreeMap::new(),
 };
 

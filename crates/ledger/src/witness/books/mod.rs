@@ -6,6 +6,7 @@ mod closed;
 mod conflicts;
 mod credits;
 mod gaps;
+mod proofs;
 mod retention;
 
 use alloc::collections::BTreeMap;
