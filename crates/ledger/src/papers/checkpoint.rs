@@ -74,7 +74,17 @@ impl Checkpoint {
 
     /// Whether its totals may count more than the other's.
     pub fn may_follow(&self, other: &Self) -> bool {
-        self.body.height > other.body.height || other.is_dated() && self.body.totals != other.body.totals
+        self.outranks(other) || other.is_dated() && self.body.totals != other.body.totals
+    }
+
+    /// Totals of one height differ if their histories were begun from different checkpoints of an earlier release.
+    /// All go on from the same one, or they could not compare their logs.
+    fn outranks(&self, other: &Self) -> bool {
+        let rank = |it: &Self| {
+            let Manifest { length, digest } = it.body.totals;
+            (it.body.height, (!it.is_dated()).then_some((length, digest)))
+        };
+        rank(self) > rank(other)
     }
 }
 
@@ -138,7 +148,6 @@ impl ClosedBooks {
     /// Whether these are the later books.
     pub fn supersede(&self, other: &Self) -> bool {
         self.totals.follow(&other.totals)
-            && (self.checkpoint.body.height > other.checkpoint.body.height
-                || !other.totals.follow(&self.totals))
+            && (self.checkpoint.outranks(&other.checkpoint) || !other.totals.follow(&self.totals))
     }
 }

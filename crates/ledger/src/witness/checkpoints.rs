@@ -33,13 +33,8 @@ impl WitnessCore {
 
     /// Adds this seat's signature, and says whether it did. Signatures that do not verify are discarded.
     pub fn sign_checkpoint(&mut self, context: &mut Context, checkpoint: &mut Checkpoint) -> bool {
-        // Totals of one height differ if their histories were begun from different checkpoints of an earlier release.
-        let is_rival = |own: &ClosedBooks, it: &ClosedBooks| {
-            own.checkpoint.body.height == it.checkpoint.body.height && own.bytes() != it.bytes()
-        };
-        let follows = |own: &ClosedBooks| {
-            self.signed.as_ref().is_none_or(|it| own.totals().follow(it.totals()) && !is_rival(own, it))
-        };
+        let follows =
+            |own: &ClosedBooks| self.signed.as_ref().is_none_or(|it| own.totals().follow(it.totals()));
         let own = self.derive(checkpoint).filter(follows);
         if !self.endorse(context, checkpoint, own.is_some()) {
             return false;

@@ -96,7 +96,7 @@ impl Fence {
     }
 
     /// A loss that lies ahead of the date was noted by a wrong clock, and must not bar all that is stamped until then.
-    pub fn bars(&self, stamp: Stamp, _: Seats, date: Time) -> bool {
+    pub fn bars(&self, stamp: Stamp, date: Time) -> bool {
         self.losses.iter().flatten().any(|it| *it <= Stamp::at(date) && stamp.time() <= it.time() + LEAD_MAX)
     }
 }

@@ -33,7 +33,11 @@ impl WitnessCore {
 
     /// Whether it would cast no first vote under this stamp, and would under a true new one.
     pub fn wants_new_stamp(&self, stamp: Stamp, context: &Context) -> bool {
-        is_postdated(stamp, context) || self.fence.predates_starts(stamp, Seats::default(), context)
+        let is_barred = |stamp| self.fence.bars(stamp, context.date);
+        context.has_date
+            && (is_postdated(stamp, context)
+                || self.fence.predates_starts(stamp, Seats::default(), context)
+                || is_barred(stamp) && !is_barred(Stamp::at(context.date)))
     }
 
     /// Adds this seat's vote to `tally`, or its prevote if the batch needs `prevotes` and has none yet. Prevotes or a
@@ -66,7 +70,8 @@ impl WitnessCore {
         Cast { objections, is_new_tally }
     }
 
-    /// Takes the locks, and returns what it turned down. `None` while it is waking, and for a batch that is postdated or fenced off.
+    /// Takes the locks, and returns what it turned down. `None` for a batch that is postdated or fenced off, and while it
+    /// is waking or has no date to judge that by.
     fn weigh(
         &mut self,
         context: &mut Context,
@@ -77,8 +82,9 @@ impl WitnessCore {
     ) -> Option<Objections> {
         if self.is_lying()
             || !self.is_awake()
+            || !context.has_date
             || signers.count() == 0 && is_postdated(submission.batch.stamp, context)
-            || self.fence.bars(submission.batch.stamp, signers, context.date)
+            || self.fence.bars(submission.batch.stamp, context.date)
             || self.fence.predates_starts(submission.batch.stamp, signers, context)
         {
             return None;

@@ -318,21 +318,32 @@ fn a_ward_does_not_go_back_to_a_checkpoint_that_five_signed_and_that_counts_less
     assert_can_spend(&mut exchange, BEN, LIMIT + 600);
 }
 
-/// Had five signed both, each half of the ward would hold to its own, and they could not compare their logs.
+/// These witnesses restart with the totals as 0.6 signed them, with no history.
+pub fn put_earlier_checkpoint(exchange: &mut Exchange, witnesses: &[Address], totals: Totals) {
+    put_checkpoint(exchange, witnesses, Totals { histories: BTreeMap::new(), ..totals });
+}
+
+fn put_checkpoint(exchange: &mut Exchange, witnesses: &[Address], totals: Totals) {
+    let ward = exchange.charter.member(ANN).ward;
+    let mut books = ClosedBooks::unsigned(ward, totals);
+    sign(exchange, &mut books.checkpoint, &exchange.witnesses(ANN)[..QUORUM]);
+    witnesses.iter().for_each(|&witness| put_row(exchange, witness, Table::new(0x13), &ward, &books));
+}
+
+/// Three took up the last checkpoint before the upgrade, and the rest have made their own at that height.
 #[test]
-fn a_witness_signs_no_second_checkpoint_at_the_height_of_one_that_it_signed_before_the_upgrade() {
+fn a_ward_with_two_checkpoints_of_one_height_goes_on_from_the_one_that_signs_its_history() {
     let mut exchange = without_checkpoints();
-    for _ in 0..2 {
-        exchange.pay(ANN, BEN, 1);
-        exchange.wait_s(60);
+    exchange.pay(ANN, BEN, 1);
+    exchange.wait_s(60);
+    let (witnesses, totals) = (exchange.witnesses(ANN), totals_of(&exchange, [0]));
+    put_earlier_checkpoint(&mut exchange, &witnesses[..3], totals.clone());
+    put_checkpoint(&mut exchange, &witnesses[3..], totals.clone());
+    exchange.wait_s(3600);
+    for witness in witnesses {
+        assert!(exchange.is_awake(witness));
+        assert_eq!(*closed(&exchange, witness).unwrap().totals(), totals);
     }
-    let (ward, witness) = (exchange.charter.member(ANN).ward, exchange.witnesses(ANN)[1]);
-    let earlier =
-        ClosedBooks::unsigned(ward, Totals { histories: BTreeMap::new(), ..totals_of(&exchange, [0]) });
-    put_row(&mut exchange, witness, Table::new(0x17), &ward, &earlier);
-    exchange.wait_s(600);
-    let drafts = [0..1, 0..2].map(|places| draft(&exchange, totals_of(&exchange, places)));
-    assert_eq!(drafts.map(|it| signs(&mut exchange, witness, it)), [false, true]);
 }
 
 #[test]
@@ -340,13 +351,8 @@ fn a_ward_goes_on_from_a_checkpoint_that_signs_no_history_and_signs_that_of_its_
     let mut exchange = without_checkpoints();
     exchange.pay(ANN, BEN, 1);
     exchange.wait_s(60);
-    let (ward, witnesses) = (exchange.charter.member(ANN).ward, exchange.witnesses(ANN));
-    let mut earlier =
-        ClosedBooks::unsigned(ward, Totals { histories: BTreeMap::new(), ..totals_of(&exchange, [0]) });
-    sign(&exchange, &mut earlier.checkpoint, &witnesses[..QUORUM]);
-    witnesses
-        .into_iter()
-        .for_each(|witness| put_row(&mut exchange, witness, Table::new(0x13), &ward, &earlier));
+    let (witnesses, totals) = (exchange.witnesses(ANN), totals_of(&exchange, [0]));
+    put_earlier_checkpoint(&mut exchange, &witnesses, totals);
     exchange.heal();
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(WEEK_S);

@@ -6,7 +6,8 @@ use harrow_ledger::audit;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 
-use crate::closing_the_books::{DAY_S, WEEK_S, held, trade};
+use crate::checkpoints::put_earlier_checkpoint;
+use crate::closing_the_books::{DAY_S, WEEK_S, closed, held, trade};
 use crate::exchange::*;
 use crate::history::{PAGES, backup_older_than_the_books, forget};
 
@@ -60,6 +61,17 @@ fn with_a_long_history() -> Exchange {
     let mut exchange = Exchange::new();
     [ANN, ANN, BEN, ANN, CAT, ANN, ANN].into_iter().for_each(|payer| trade(&mut exchange, payer, VENDOR));
     exchange.wait_s(WEEK_S);
+    exchange
+}
+
+/// The same, counted by a release that signed no history.
+fn with_an_unsigned_history() -> Exchange {
+    let mut exchange = with_a_long_history();
+    let witnesses = exchange.witnesses(ANN);
+    let totals = closed(&exchange, witnesses[0]).unwrap().totals().clone();
+    put_earlier_checkpoint(&mut exchange, &witnesses, totals);
+    exchange.wait_s(3600);
+    assert!(closed(&exchange, witnesses[0]).unwrap().totals().histories.is_empty());
     exchange
 }
 
@@ -178,8 +190,7 @@ fn nor_do_five_that_were_wiped_in_haste_while_the_other_two_are_away() {
     assert_cat_gets_every_certificate(&mut exchange);
 }
 
-fn assert_history_outlives_haste(count: usize) {
-    let mut exchange = with_a_long_history();
+fn assert_history_outlives_haste(mut exchange: Exchange, count: usize) {
     let [wiped, .., whole] = exchange.witnesses(ANN);
     wipe_in_haste(&mut exchange, count);
     exchange.heal();
@@ -190,12 +201,13 @@ fn assert_history_outlives_haste(count: usize) {
 /// The certificates have been dropped by then, and only two peers are left to vouch for an archived order.
 #[test]
 fn five_that_were_wiped_in_haste_get_the_history_back_from_the_other_two() {
-    assert_history_outlives_haste(5);
+    assert_history_outlives_haste(with_a_long_history(), 5);
+    assert_history_outlives_haste(with_an_unsigned_history(), 5);
 }
 
 #[test]
 fn six_that_were_wiped_in_haste_get_the_history_back_from_the_seventh() {
-    assert_history_outlives_haste(6);
+    assert_history_outlives_haste(with_a_long_history(), 6);
 }
 
 #[test]
@@ -267,7 +279,7 @@ fn a_payee_gets_every_certificate_though_all_seven_were_wiped_in_haste() {
 
 #[test]
 fn history_that_only_two_in_reach_hold_is_copied_once_a_third_is_back() {
-    let mut exchange = with_a_long_history();
+    let mut exchange = with_an_unsigned_history();
     let witnesses = exchange.witnesses(ANN);
     exchange.lose(move |from, _, it| from == witnesses[6] && matches!(it, Message::Archive { .. }));
     witnesses[..4].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
@@ -287,8 +299,9 @@ fn history_that_only_two_in_reach_hold_is_copied_once_a_third_is_back() {
 #[test]
 fn two_peers_that_lie_or_are_dead_neither_spoil_the_copy_nor_stop_it() {
     for (are_dead, wiped) in [(false, 0), (false, 3), (true, 0)] {
-        for pair in [[1, 2], [2, 4], [5, 6]] {
-            let mut exchange = with_a_long_history();
+        let histories = [with_a_long_history, with_an_unsigned_history];
+        for (pair, history) in itertools::iproduct!([[1, 2], [2, 4], [5, 6]], histories) {
+            let mut exchange = history();
             let witnesses = exchange.witnesses(ANN);
             let before = archive(&exchange, witnesses[wiped]);
             assert_eq!(before.len(), 5);

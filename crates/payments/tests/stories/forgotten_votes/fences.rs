@@ -66,11 +66,8 @@ fn lose_only_the_first_vote_early(loss: Loss) {
     put_back(&mut exchange, &witnesses[..1]);
     votes += vote_apart(&mut exchange, &first, &[1, 2, 5, 6]);
     kill(&mut exchange, &[5, 6]);
-    put_back(&mut exchange, &witnesses[1..2]);
-    put_back(&mut exchange, &witnesses[2..3]);
-    if votes == 5 {
-        pay_cat(&mut exchange);
-    }
+    put_back(&mut exchange, &witnesses[1..3]);
+    pay_cat(&mut exchange);
     assert!(votes < 5, "two orders have five votes");
     assert_eq!(votes, 1);
 }
