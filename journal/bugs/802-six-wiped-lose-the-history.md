@@ -17,6 +17,6 @@ A seat saves the hash of the orders that it no longer keeps, in a new table. Two
 
 **Tests.** The stories of six in `wiped_relays.rs`, one of them with a lying seventh and one with 1,200 orders. Two of the upgrade in `checkpoints.rs`. One planted bug.
 
-**Cost.** The totals grow from about 15 bytes a member to 32. They cross the air only when a wiped or lagging seat, or a desk, copies them. A piece of history that does not begin its account's chain has 16 bytes more.
+**Cost.** The totals grow from about 15 bytes a member to 32. They cross the air only when a wiped or lagging seat, or a desk, copies them. A piece of history that does not begin its account's chain has 16 bytes more, so a query asks for 16 orders and not 20, and a copy takes a quarter longer.
 
 **Left.** Orders that an earlier release counted still need two seats. A lone seat can give a false stamp. With all seven wiped no copy is left.

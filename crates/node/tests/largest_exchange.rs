@@ -236,6 +236,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Receipts { paid: vec![Paid { payer, tag }] },
         Message::Open { opening },
         Message::Inquiry { opening, asker, trip, reports: Some(reports.clone()) },
+        Message::WantReport { payer, seq, cause: Some(reports.clone()) },
         Message::Reported { reports },
         Message::Nudge { payer, seq },
         Message::Notice { member, takings: vec![takings], edition: u32::MAX },

@@ -309,14 +309,10 @@ fn an_audit_gives_the_balances_of_its_moment_though_payments_are_made_while_it_r
     assert_eq!(Trial::draw_cold(289, Business::Keeping).with_marks().play(()).failures, [""; 0]);
 }
 
-/// Three witnesses have voted for a thief's order when the power fails, and a move overtakes it. One seat lies.
-/// See bug 442 in `docs/known-issues.md`.
+/// A thief, a power cut and a move, with one seat that lies. The stories of bug 442 have the cases that wait for keepers.
 #[test]
-#[should_panic(expected = "the robbed member waits")]
 fn a_robbed_member_pays_with_the_new_key_after_a_power_cut() {
-    let failures = Trial::draw_cold(120, Business::Keeping).play(()).failures;
-    let is_pending = failures.iter().any(|it| it == "broken: nothing stays pending (robbed-pays)");
-    assert!(!(breaks_only(&failures, PROGRESS) && is_pending), "the robbed member waits");
+    assert_eq!(Trial::draw_cold(120, Business::Keeping).play(()).failures, [""; 0]);
 }
 
 #[test]

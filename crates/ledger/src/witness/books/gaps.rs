@@ -14,7 +14,7 @@ use crate::rules::Seq;
 use crate::wire_fields;
 
 /// So many orders take two frames as a rule, and the longest fit in a parcel.
-pub const NUMBERS_PER_QUERY: usize = 20;
+pub const NUMBERS_PER_QUERY: usize = 16;
 
 /// Some of an account's numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
