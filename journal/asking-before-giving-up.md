@@ -22,6 +22,7 @@ The random plays demanded order, and took any text as rightly overtaken once any
 - A text behind a repeat was at first stored if the reader's *latest* was that repeat. A new text before the repeat was then passed. All that the blank handset had stored must be repeats.
 - A backup's run at first took its ancestors for delivered unless the disk said otherwise. A ruined page then had one acknowledged that was never stored. Now only a known delivery counts.
 - Runs were at first sent by their block's name, which two backups can share. They go by the list.
+- A repeated text that had gone looked new in the next backup, and hid the text that was. Seed 6675 found that.
 - Keeping the sure tenure only in the reader's record let a repair forget it. A repair rebuilds it from the inbox.
 
 ## What remains

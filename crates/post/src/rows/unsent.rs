@@ -73,10 +73,13 @@ pub(super) fn add(
         let own = waiting.remove(&(pair, author));
         let is_waiting = |at: &u64| own.as_ref().is_some_and(|own| (own.first..own.end()).contains(at));
         let is_new = |at: &u64| !known.contains(&origin(*at)) && !is_waiting(at);
-        let Some(first) = (run.first..run.end()).find(is_new) else {
+        // A text that the disk has repeated is never listed, so it looks new again once it has gone.
+        let new = || (run.first..run.end()).filter(is_new);
+        let Some(listed) = new().find(|&at| by_origin.contains_key(&origin(at))).or(new().next()) else {
             waiting.extend(own.map(|own| ((pair, author), own)));
             continue;
         };
+        let first = (run.first..listed).rev().take_while(is_new).last().unwrap_or(listed);
         let count = (first..run.end()).take_while(is_new).count();
         run.texts = run.texts.drain((first - run.first) as usize..).take(count).collect();
         run.first = first;

@@ -377,5 +377,5 @@ fn play(seed: u64) {
 
 #[test]
 fn whatever_either_end_restores_a_text_arrives_unless_a_later_one_was_stored() {
-    crate::play_seeds("0..3000", play);
+    crate::play_seeds("0..7000", play);
 }
