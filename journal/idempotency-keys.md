@@ -29,5 +29,5 @@ A key adds 17 ms to `POST /v1/muted`: its median went from 11 to 28 ms, and a re
 
 ## Limits
 
-The last 100 answers are kept, and a page keeps a key for a day. If request A's answer is lost, B is then done on the same path, and A is typed again, A is done twice.
+The last 100 answers are kept, and a page keeps a key for a day. Two ways in which a request was still done twice are closed in [bug 925](bugs/925-a-keyed-request-was-done-twice.md).
 A replay says so on the page, since someone else may have undone the request meanwhile.

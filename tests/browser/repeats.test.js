@@ -53,6 +53,24 @@ test("another request after a lost answer is done", async ({ valley }) => {
   expect((await desk(valley)).amendments).toMatchObject([{ count: 10 }, { count: 3 }]);
 });
 
+test("a request whose answer was lost is held when it is made again after another", async ({ valley }) => {
+  await deskIsReady(valley);
+  const sam = await valley.open("Sam", "notices", "/site/steward/");
+  const broadcast = (words) => sam.getByLabel("Notice").fill(words).then(() => press(sam, "Broadcast"));
+  await loseAnswer(sam, "/v1/steward/notice");
+  await broadcast("Market moved to Friday");
+  await expect(problem(sam)).toContainText("safe to try again");
+  await broadcast("Bring bags");
+  await expect(sam.getByLabel("Notice")).toHaveValue("");
+  await broadcast("Market moved to Friday");
+  await expect(sam.locator("form[aria-busy]")).toHaveCount(0);
+  expect((await desk(valley)).notices).toHaveLength(2);
+  await expect(problem(sam)).toContainText("You asked for the same");
+  await inspect(sam, "repeat-held");
+  await press(sam, "Broadcast");
+  await expect.poll(async () => (await desk(valley)).notices).toHaveLength(3);
+});
+
 test("the same request a week after a lost answer is done", async ({ valley, context }) => {
   await deskIsReady(valley);
   const sam = await valley.open("Sam", "room", "/site/steward/");

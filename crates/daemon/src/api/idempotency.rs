@@ -2,7 +2,8 @@
 //! first try's answer, even after a restart.
 //!
 //! The key is on the disk before the handler runs, and the answer joins it afterwards. A key with no answer marks a
-//! try that was interrupted. Nobody can tell how far that got, so its repeat is refused.
+//! try that was interrupted. Nobody can tell how far that got, so its repeat is refused. So is that of a try whose answer is
+//! no longer kept.
 
 mod records;
 
@@ -31,6 +32,8 @@ const KEY_BYTES_MIN: usize = 16;
 const FIRST_TRY_WAIT: Duration = Duration::from_secs(30);
 
 const CANNOT_TELL: &str = "the last try was interrupted, so it may or may not have been done: look, and ask again only if it was not";
+const TOO_OLD: &str =
+    "an earlier try came here, and its answer is no longer kept: look, and ask again only if it was not done";
 const KEY_TAKEN: &str = "that Idempotency-Key was used for something else: use a new one";
 
 /// The routes that are run again for a repeat. Every other is recorded.
@@ -109,6 +112,7 @@ impl Tries {
         match self.records.find(key)? {
             None => self.run(key, request, next).await,
             Some(Record::Begun) => Err(cannot_tell()),
+            Some(Record::Spent) => Err(Problem(StatusCode::CONFLICT, TOO_OLD.into())),
             Some(Record::Answered(answer)) => replay(answer, request).await,
         }
     }

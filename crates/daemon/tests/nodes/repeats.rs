@@ -94,13 +94,27 @@ fn the_disk_has_the_last_hundred_answers_and_shows_none_and_a_damaged_one_is_not
     assert_eq!(send(4).body, "\"done 4\"");
     let files =
         Vec::from_iter(fs::read_dir(scratch.path().join(".answers")).unwrap().map(|it| it.unwrap().path()));
-    assert_eq!(files.len(), 100);
+    assert_eq!(files.iter().filter(|it| !it.ends_with("spent")).count(), 100);
     for file in files {
         let shown = format!("{file:?} {}", String::from_utf8_lossy(&fs::read(&file).unwrap()));
         assert!(!shown.contains("\"done ") && !shown.contains(KEY), "{shown}");
         fs::write(file, [7; 80]).unwrap();
     }
     assert_eq!(send(103).status, 409);
+}
+
+#[test]
+fn a_request_whose_answer_has_made_way_is_not_done_again_even_after_a_restart() {
+    let (scratch, routes) = (tempfile::tempdir().unwrap(), counting(["/v1/a".into()]));
+    let send = |client: &Browser, number: usize| {
+        client.with("Idempotency-Key", &format!("{KEY}{number}")).send("POST", "/v1/a", "")
+    };
+    let (server, client) = serve(routes.clone(), scratch.path());
+    (1..=103).for_each(|number| assert_eq!(send(&client, number).status, 200));
+    drop(server);
+    let (_server, client) = serve(routes, scratch.path());
+    assert_eq!([1, 2, 3].map(|number| send(&client, number).status), [409; 3]);
+    assert_eq!(send(&client, 104).body, "\"done 104\"");
 }
 
 /// A server whose handler waits for `finish`, and a client that has hung up on it meanwhile.

@@ -2,6 +2,7 @@
 // and the browser keeps it from then on. A view may follow it, as in `#token=…/till`.
 // A phone on a handset's Wi-Fi has no token: it is paired, and the browser sends its cookie.
 
+import { duration } from "./format.js";
 import { t } from "./phrases.js";
 
 const [, token, view = ""] = location.hash.match(/^#token=(\w+)(\/.*)?$/) ?? [];
@@ -91,31 +92,46 @@ const posts = new Set();
 /** What this page has posted there, and has had no answer to yet. */
 export const unanswered = (path) => [...posts].filter((it) => it.path === path).map((it) => it.body);
 
+/** In a list of keys, it stands for a later request that was answered. */
+const ANSWERED = "-";
+
 /**
- * Has the node do a request once, however often its answer is lost. Until an answer comes the browser keeps the key for
- * that path, through a reload or a lock, and the node tells a repeat from a new request.
+ * Has the node do a request once, however often its answer is lost. The browser keeps each key that has had no answer,
+ * through a reload or a lock, and the node tells which of them a request repeats. They are tried oldest first. Only the
+ * newest can be unknown to the node, since one is made only when the node has called all the others another request's.
  */
 async function postOnce(path, body) {
   const place = `key of ${sessionStorage.member} for ${path.split("?")[0]}`;
-  async function send(key) {
-    const earlier = localStorage.getItem(place);
-    localStorage.setItem(place, key);
+  const ageOf = (key) => Math.abs(Date.now() - parseInt(key));
+  const read = () => (localStorage.getItem(place)?.split(" ") ?? []).filter((key) => key === ANSWERED || ageOf(key) < KEY_LIFE_MS);
+  function write(keys) {
+    const needed = keys.filter((key, at) => key !== ANSWERED || (keys[at - 1] ?? ANSWERED) !== ANSWERED);
+    if (needed.length) localStorage.setItem(place, needed.join(" "));
+    else localStorage.removeItem(place);
+  }
+  const kept = read();
+  const fresh = `${Date.now()}-${freshId()}-${freshId()}-${freshId()}`;
+  for (const key of [...kept.filter((it) => it !== ANSWERED), fresh]) {
+    if (key === fresh) write([...read(), fresh]);
     try {
       const answer = await call("POST", path, body, null, { "Idempotency-Key": key });
       const value = await answer.json().catch(unheard);
-      localStorage.removeItem(place);
-      if (answer.headers.has("Idempotent-Replayed")) dispatchEvent(new Event("replayed"));
+      const isReplayed = answer.headers.has("Idempotent-Replayed");
+      // What was asked for since may have undone it, so only the member knows whether it is wanted again.
+      if (isReplayed && key !== kept.at(-1)) {
+        throw new Refusal(CONFLICT, t`you asked for the same ${duration(ageOf(key) / 1000)} ago, and that was done, though its answer was lost. Nothing was done now: ask again only if you want it done a second time`);
+      }
+      write(read().map((it) => (it === key ? ANSWERED : it)));
+      if (isReplayed) dispatchEvent(new Event("replayed"));
       return value;
     } catch (refusal) {
+      if (refusal.status === KEY_TAKEN && key !== fresh) continue;
       const hasDoneNothing = refusal.status >= 400 && refusal.status < 500;
-      if (hasDoneNothing && earlier && !(refusal.status === CONFLICT && earlier === key)) localStorage.setItem(place, earlier);
-      else if (hasDoneNothing) localStorage.removeItem(place);
+      // After a conflict the member has been told to look, so the next try is a new request.
+      if (key === fresh ? hasDoneNothing : refusal.status === CONFLICT) write(read().filter((it) => it !== key));
       throw refusal;
     }
   }
-  const fresh = () => `${Date.now()}-${freshId()}-${freshId()}-${freshId()}`;
-  const kept = localStorage.getItem(place);
-  return send(Math.abs(Date.now() - parseInt(kept)) < KEY_LIFE_MS ? kept : fresh()).catch((refusal) => (refusal.status === KEY_TAKEN ? send(fresh()) : Promise.reject(refusal)));
 }
 
 /** A file is sent as it is, and anything else as JSON. */

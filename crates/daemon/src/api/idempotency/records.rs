@@ -1,10 +1,10 @@
-//! The latest idempotency keys and their answers, in a file each.
+//! The latest idempotency keys and their answers, in a file each, and a list of the keys whose answers have made way.
 //!
 //! An answer can hold a session or a pairing code, and a request a PIN. So a file is named by a hash of the key and
 //! sealed with another, and only the client that made the key can open it.
 
-use std::fs;
-use std::io::ErrorKind;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -15,6 +15,10 @@ use serde::{Deserialize, Serialize};
 use crate::{FileError, entropy, sync_parent, write_durably};
 
 const FOLDER: &str = ".answers";
+/// In that folder. It has a line for each key, which is never dropped: no clock can show that its client has given up.
+const SPENT: &str = "spent";
+/// Of a key's name. No two are alike in so many.
+const SPENT_DIGITS: usize = 24;
 const RECORDS_MAX: usize = 100;
 const NONCE_BYTES: usize = 24;
 
@@ -57,6 +61,8 @@ pub enum Record {
     /// It has no answer, or none that can be read.
     Begun,
     Answered(Answer),
+    /// Its answer, if it had one, has made way for later ones.
+    Spent,
 }
 
 pub struct Records(PathBuf);
@@ -85,10 +91,33 @@ impl Records {
 
     pub fn find(&self, key: &Key) -> Result<Option<Record>> {
         let Some(name) = self.names()?.into_iter().find(|name| name.ends_with(&key.name)) else {
-            return Ok(None);
+            return Ok(self.is_spent(key)?.then_some(Record::Spent));
         };
         let answer = fs::read(self.0.join(name)).ok().and_then(|file| key.open(&file));
         Ok(Some(answer.map_or(Record::Begun, Record::Answered)))
+    }
+
+    fn is_spent(&self, key: &Key) -> Result<bool> {
+        let path = self.0.join(SPENT);
+        let list = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+            list => list.reading(&path, "remove it")?,
+        };
+        Ok(list.split(|&byte| byte == b'\n').any(|line| line == &key.name.as_bytes()[..SPENT_DIGITS]))
+    }
+
+    /// The record goes only once its key is listed. A line begins with its break, so a torn one spoils no other.
+    fn retire(&self, name: &str) -> io::Result<()> {
+        let key = name.split_once('-').and_then(|(_, key)| key.get(..SPENT_DIGITS)).unwrap_or_default();
+        let path = self.0.join(SPENT);
+        let mut list = File::options().append(true).create(true).open(&path)?;
+        let is_new = list.metadata()?.len() == 0;
+        list.write_all(format!("\n{key}").as_bytes())?;
+        list.sync_all()?;
+        if is_new {
+            sync_parent(&path)?;
+        }
+        fs::remove_file(self.0.join(name))
     }
 
     /// Returns once the key is on the disk. The oldest record makes way.
@@ -98,8 +127,8 @@ impl Records {
             fs::create_dir_all(&self.0).and_then(|()| sync_parent(&self.0)).writing(&self.0)?;
         }
         for name in names.iter().rev().skip(RECORDS_MAX - 1) {
-            // Another request may have been first to it.
-            let _ = fs::remove_file(self.0.join(name));
+            // Another request may have been first to it. If the disk is full, it stays for now.
+            let _ = self.retire(name);
         }
         let serial = names.last().and_then(|name| serial_of(name)).map_or(0, |last| last.saturating_add(1));
         let path = self.0.join(format!("{serial:020}-{}", key.name));
