@@ -14,6 +14,8 @@ use serde_json::{Value, json};
 use super::handset::{Handset, secret};
 use crate::saving::save;
 
+const NO_BACKUP: &str =
+    ". With no backup your standing orders, open bills and wardens are gone: set up again any that you had";
 const START_POLLS: u32 = 300;
 const START_POLL_GAP: Duration = Duration::from_millis(100);
 
@@ -41,7 +43,13 @@ pub enum Command {
     /// Pay from a spare, blank handset, with your recovery words. Your own goes on working
     Borrow(Handset),
     /// Erase your key and payments from a borrowed handset
-    HandBack(Handset),
+    HandBack {
+        /// Do not wait for your payments' notes to reach their payees. Those that have not are lost
+        #[arg(long)]
+        without_notes: bool,
+        #[command(flatten)]
+        handset: Handset,
+    },
     /// Put a lost handset's account on a blank one. Each of the household does so, with their recovery words
     ///
     /// On a handset that is in use, it adds a housemate's account, a moved account's new key, or a backup's contents
@@ -112,9 +120,9 @@ pub async fn run(command: Command) -> Result<()> {
             await_start(&visit).await;
             handset.report(&door, |_| "you can pay from it now: afterwards, run `harrow hand-back`".into())
         }
-        Command::HandBack(handset) => {
+        Command::HandBack { without_notes, handset } => {
             handset
-                .post("/v1/hand-back", &(), |()| {
+                .post(&format!("/v1/hand-back?without_notes={without_notes}"), &(), |()| {
                     "it is erasing your key, and will be blank in a moment".into()
                 })
                 .await
@@ -142,6 +150,7 @@ pub async fn run(command: Command) -> Result<()> {
                 return handset
                     .report(&restored?, |it| it.loss.clone().unwrap_or("the backup is restored".into()));
             }
+            let loss = if backup.is_none() && !first { NO_BACKUP } else { "" };
             door = visit.post("/v1/recovery/words", &claim).await?;
             if !door.members.is_empty() && (alone || door.members.iter().all(|own| own.has_pin)) {
                 let path = format!("/v1/recovery/finish?first={first}");
@@ -153,7 +162,7 @@ pub async fn run(command: Command) -> Result<()> {
                     progress(&door)
                 );
             }
-            handset.report(&door, progress)
+            handset.report(&door, |door| progress(door) + if door.blank { "" } else { loss })
         }
     }
 }

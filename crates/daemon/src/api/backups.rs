@@ -60,6 +60,9 @@ async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
 }
 
 async fn take_backup(caller: Caller, Upload(file): Upload) -> Reply<Loss> {
+    if caller.is_guest {
+        return Err(Problem::invalid("a guest can only pay: restore the backup on the member's own handset"));
+    }
     let charter = caller.charter();
     let seeds = caller.folder.keys()?.by_member(&charter);
     let past = hold(&caller.past_seeds).clone();

@@ -15,6 +15,10 @@ impl Handset {
         self.wallet.stood_down()
     }
 
+    pub fn awaiting_notes(&self) -> impl Iterator<Item = MemberId> {
+        self.wallet.awaiting_notes()
+    }
+
     pub fn note_balance_shown(&mut self, member: MemberId, now: Time) {
         self.chassis.with_turn(now, |turn| self.wallet.note_balance_shown(turn, member));
     }

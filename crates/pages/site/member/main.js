@@ -11,7 +11,7 @@ import { blank } from "./blank.js";
 import { consent } from "./consent.js";
 import { door, lock, lockWhenIdle, wasLeft } from "./door.js";
 import { gather, group, groups, village } from "./groups.js";
-import { guestHome } from "./guest.js";
+import { guestHome, guestMore } from "./guest.js";
 import { home } from "./home.js";
 import { householdViews } from "./household.js";
 import { ZONE, me, nameToday } from "./me.js";
@@ -119,8 +119,8 @@ async function start() {
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, t`Lock`);
   if (household.borrowed) {
     me.isGuest = true;
-    const tabs = TABS.filter(({ view }) => view === "home" || view === "pay");
-    return run({ views: { home: guestHome, pay, confirm, payment, meanings }, tabs, corner, refresh: async () => (me.account = await get("/v1/account")), pause, onRefusal });
+    const tabs = TABS.filter(({ view }) => ["home", "pay", "more"].includes(view));
+    return run({ views: { home: guestHome, pay, confirm, payment, more: guestMore, words: householdViews.words, meanings }, tabs, corner, refresh: async () => (me.account = await get("/v1/account")), pause, onRefusal });
   }
   const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund, bills, bill, standing, order, wages };
   const neighbourly = { offers, posting, groups, village, group, gather, urgent, wardens };

@@ -2,6 +2,7 @@
 
 use harrow_base::Time;
 use harrow_charter::{MemberId, Tenancy};
+use harrow_ledger::wallet::Delivery;
 
 use super::{Purse, Wallet};
 use crate::turn::Turn;
@@ -48,6 +49,13 @@ impl Wallet {
     /// The member is looking at the balance, which lacks whatever a replacement has done.
     pub fn note_balance_shown(&mut self, turn: &mut Turn, member: MemberId) {
         self.with_purse(turn, member, |purse, turn| purse.note_balance_shown(turn));
+    }
+
+    /// The payees who have a payment of this handset's, and are not known to have its note. No other device has that.
+    pub fn awaiting_notes(&self) -> impl Iterator<Item = MemberId> {
+        let deliveries = self.purses.iter().flat_map(|purse| purse.payer.deliveries().iter());
+        let has_note = |it: &&Delivery| it.link.as_ref().is_some_and(|(memo, _)| !memo.note.is_empty());
+        deliveries.map(|(_, it)| it).filter(has_note).map(|it| it.payee)
     }
 
     fn with_purse(&mut self, turn: &mut Turn, member: MemberId, act: impl FnOnce(&mut Purse, &mut Turn)) {
