@@ -6,7 +6,8 @@ use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{Amount, MemberId};
-use harrow_node::{Handset, InboxEntry, SaleNumber};
+use harrow_node::{Handset, InboxEntry, Purchase, SaleNumber};
+use serde::Serialize;
 
 use crate::account::{State, payments_of};
 use crate::money;
@@ -69,6 +70,17 @@ impl<'a> Asked<'a> {
     }
 }
 
+/// Why a request may no longer be paid, by its sender's own word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub enum Closed {
+    #[error("they have withdrawn that request: do not pay it")]
+    Withdrawn,
+    #[error("someone else has paid all of that request: do not pay it")]
+    PaidByOthers,
+}
+
 /// A payment to the stall that is paid, or may yet be.
 struct Made {
     amount: Amount,
@@ -93,11 +105,12 @@ pub struct Standing<'a> {
     pub given: i128,
     pub owed: Amount,
     pub has_lapsed: bool,
+    pub closed: Option<Closed>,
     /// That of the member's payment of the whole price since it came.
     pub state: Option<State>,
     /// When they last paid its number and price before it came.
     pub paid_before_at: Option<Time>,
-    /// When they last paid its price by name since.
+    /// When they last paid its price, or what is owed, by name since it was written. Its sender may count that as paying it.
     pub paid_by_name_at: Option<Time>,
 }
 
@@ -108,6 +121,26 @@ impl Dealings {
                 .into_iter()
                 .map(|it| post.inbox_entry(&it))
         });
+        // A request and all that alters one end so.
+        let heard = Vec::from_iter(texts.filter(|it| it.text.body.ends_with(')')));
+        let made = if heard.is_empty() { Vec::new() } else { Self::made(handset, now, member, stall) };
+        Self { now, heard, made }
+    }
+
+    /// With the payee of a payment for a sale.
+    pub fn behind(handset: &Handset, now: Time, purchase: &Purchase) -> Option<Self> {
+        purchase.sale().map(|_| Self::of(handset, now, purchase.payer, purchase.payee))
+    }
+
+    /// The request that this payment would pay. An old request's tag may have been drawn again since it lapsed.
+    pub fn request_for(&self, purchase: &Purchase) -> Option<Standing<'_>> {
+        let is_it = |it: &Standing| {
+            Some(it.asked.sale) == purchase.sale() && (it.asked.sale.is_unique() || !it.has_lapsed)
+        };
+        self.requests().filter(is_it).last()
+    }
+
+    fn made(handset: &Handset, now: Time, member: MemberId, stall: MemberId) -> Vec<Made> {
         let takings = handset.till(member, Vec::new(), |held, _| held.taking.payer == stall).paid;
         let refunded = |seq: Option<u32>| -> i128 {
             let refunds = takings.iter().filter(|it| seq.is_some() && it.refund_of == seq);
@@ -127,9 +160,7 @@ impl Dealings {
                 at: it.keyed_at,
                 refunded: refunded(it.seq),
             });
-        let made = elsewhere.chain(own).filter(|it| it.state.is_paid() || it.state == State::Pending);
-        // A request and all that alters one end so.
-        Self { now, heard: texts.filter(|it| it.text.body.ends_with(')')).collect(), made: made.collect() }
+        elsewhere.chain(own).filter(|it| it.state.is_paid() || it.state == State::Pending).collect()
     }
 
     pub fn requests(&self) -> impl Iterator<Item = Standing<'_>> {
@@ -149,17 +180,28 @@ impl Dealings {
             sum if sum < price => sum - part.refunded,
             sum => sum,
         });
-        let whole = |sale| self.made.iter().filter(move |it| it.sale == sale && it.amount == asked.amount);
+        let whole = || self.made.iter().filter(|it| it.sale == Some(asked.sale) && it.amount == asked.amount);
         let written_at = came_at - entry.late_by.unwrap_or_default();
+        let heard = || self.heard.iter().map(|it| &*it.text.body);
+        let (owed, cancellation) = (asked.owed(heard(), given), asked.cancellation());
+        let closed = match heard().any(|body| body == cancellation) {
+            true => Some(Closed::Withdrawn),
+            false => (asked.owed(heard(), 0) == Amount::ZERO).then_some(Closed::PaidByOthers),
+        };
+        let may_settle_it = |it: &&Made| {
+            let is_since = written_at <= it.at || !is_earlier(it);
+            it.sale.is_none() && [asked.amount, owed].contains(&it.amount) && is_since
+        };
         Standing {
             entry,
             asked,
             given,
-            owed: asked.owed(self.heard.iter().map(|it| &*it.text.body), given),
+            owed,
+            closed,
             has_lapsed: !asked.is_bill && self.now.since(written_at) > SALE_LIFE,
-            state: whole(Some(asked.sale)).find(|it| !is_earlier(it)).map(|it| it.state),
-            paid_before_at: whole(Some(asked.sale)).rfind(is_earlier).map(|it| it.at),
-            paid_by_name_at: whole(None).rfind(|it| !is_earlier(it)).map(|it| it.at),
+            state: whole().find(|it| !is_earlier(it)).map(|it| it.state),
+            paid_before_at: whole().rfind(is_earlier).map(|it| it.at),
+            paid_by_name_at: self.made.iter().rfind(may_settle_it).map(|it| it.at),
         }
     }
 }

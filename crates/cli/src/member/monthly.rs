@@ -201,8 +201,9 @@ fn order(
 }
 
 fn bills(Bills { sent, to_pay }: &Bills) -> String {
-    let bill = |Bill { payee, sale, owed, note, .. }: &Bill| {
-        format!("{:>10}  to {payee}, with --sale {sale}  {note}", money::show(*owed))
+    let bill = |Bill { payee, sale, owed, note, paid_by_name_s, .. }: &Bill| {
+        let doubt = paid_by_name_s.map_or("", |_| ", unless your payment of this sum by name has settled it");
+        format!("{:>10}  to {payee}, with --sale {sale}{doubt}  {note}", money::show(*owed))
     };
     format!("to pay:\n{}\nsent, and not paid:\n{}", lines(to_pay, bill), lines(sent, sale))
 }

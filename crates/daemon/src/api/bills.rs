@@ -9,12 +9,13 @@ use aide::axum::routing::get;
 use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
+use axum::http::StatusCode;
 use harrow_base::RequestId;
 use harrow_base::disk::Writes;
 use harrow_charter::{Amount, MemberId};
-use harrow_member::requests::{Asked, Dealings, Standing};
+use harrow_member::requests::{Asked, Closed, Dealings, Standing};
 use harrow_node::pairing::BILLS;
-use harrow_node::{Handset, Text};
+use harrow_node::{Handset, Novelty, Purchase, Text};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,9 @@ pub struct Bill {
     pub owed: u64,
     pub note: String,
     pub at_s: f64,
+    /// When the member has paid its sum by name since, which may have settled it.
+    #[serde(default)]
+    pub paid_by_name_s: Option<f64>,
 }
 
 /// A bill or another request by radio, as its customer has it.
@@ -53,6 +57,8 @@ struct Request {
     given: i128,
     owed: u64,
     lapsed: bool,
+    /// A new payment for it is then refused.
+    closed: Option<Closed>,
     /// That of the member's payment of the whole price since it came.
     state: Option<State>,
     paid_before_s: Option<f64>,
@@ -80,6 +86,7 @@ async fn requests(caller: Caller, stall: Result<Query<Stall>, QueryRejection>) -
         given: it.given,
         owed: it.owed.hundredths(),
         lapsed: it.has_lapsed,
+        closed: it.closed,
         state: it.state,
         paid_before_s: it.paid_before_at.map(|at| at.as_secs_f64()),
         paid_by_name_s: it.paid_by_name_at.map(|at| at.as_secs_f64()),
@@ -88,6 +95,25 @@ async fn requests(caller: Caller, stall: Result<Query<Stall>, QueryRejection>) -
         Ok(Json(Dealings::of(turn.node, turn.now, own, stall).requests().map(form).collect()))
     };
     caller.handle.ask(ask).await?
+}
+
+/// Refuses a payment for a request that its sender has closed. The repeat of one that a lost disk made moves no more money.
+pub(super) fn check_is_open(
+    turn: &Turn<Handset>,
+    id: RequestId,
+    purchase: &Purchase,
+    novelty: Novelty,
+) -> Result<(), Problem> {
+    let dealings = Dealings::behind(turn.node, turn.now, purchase);
+    match dealings.and_then(|it| it.request_for(purchase)?.closed) {
+        None => Ok(()),
+        Some(_) if turn.node.first_try(id, purchase).is_some() => Ok(()),
+        Some(_) if novelty != Novelty::New && turn.node.may_lack_orders(purchase.payer) => {
+            let sentence = "that request is closed, and this handset cannot tell yet whether this payment was made before: ask again later";
+            Err(Problem(StatusCode::CONFLICT, sentence.into()))
+        }
+        Some(closed) => Err(Problem::invalid(format!("sale: {closed}"))),
+    }
 }
 
 pub(super) fn load(turn: &Turn<Handset>) -> Result<BTreeSet<RequestId>, Problem> {
@@ -139,7 +165,7 @@ fn to_pay(turn: &Turn<Handset>, own: MemberId) -> Vec<Bill> {
     for payee in billers {
         let (dealings, mut seen) = (Dealings::of(turn.node, turn.now, own, payee), BTreeSet::new());
         let open = dealings.requests().filter(|it| it.asked.is_bill && seen.insert(it.asked.sale));
-        for Standing { entry, asked, owed, .. } in open.filter(|it| it.owed > Amount::ZERO) {
+        for Standing { entry, asked, owed, paid_by_name_at, .. } in open.filter(|it| it.owed > Amount::ZERO) {
             let bill = Bill {
                 payee: turn.node.charter().member(payee).name.into(),
                 sale: asked.sale.0,
@@ -147,6 +173,7 @@ fn to_pay(turn: &Turn<Handset>, own: MemberId) -> Vec<Bill> {
                 owed: owed.hundredths(),
                 note: asked.note.into(),
                 at_s: entry.stored_at.as_secs_f64(),
+                paid_by_name_s: paid_by_name_at.map(|at| at.as_secs_f64()),
             };
             bills.insert(entry.number, bill);
         }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use till::{
     Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleForms, SaleState, ServerTotal, Till, TillDay,
 };
-pub(crate) use till::{made_s, stamped_s};
+pub(crate) use till::{made_s, refunded_elsewhere, stamped_s};
 
 use crate::{Dated, Lag};
 

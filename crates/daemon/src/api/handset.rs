@@ -152,17 +152,21 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
         Err(error) => return Err(Problem::invalid(format!("sale: {error}: copy it from the till again"))),
     };
     let purchase = Purchase { payer, payee, amount, note: form.note, paid_for };
-    let check = move |turn: &Turn<Handset>| {
-        if form.start.is_some_and(|start| start != turn.start) && payment(turn.node, id).is_none() {
-            return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
-        }
-        if let Some(retired) = retired_key(turn, payer).filter(|_| payment(turn.node, id).is_none()) {
-            return Err(Problem::invalid(format!("payer: {retired}")));
-        }
-        Ok(())
-    };
     let novelty = if form.start.is_some() { Novelty::New } else { Novelty::MayBeRepeat };
-    caller.handle.ask(move |turn| check(&turn)).await??;
+    let asked = purchase.clone();
+    let check = move |turn: &Turn<Handset>| {
+        if payment(turn.node, id).is_some() {
+            Ok(())
+        } else if form.start.is_some_and(|start| start != turn.start) {
+            Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()))
+        } else if let Some(retired) = retired_key(turn, payer) {
+            Err(Problem::invalid(format!("payer: {retired}")))
+        } else {
+            super::bills::check_is_open(turn, id, &asked, novelty)
+        }
+    };
+    let check_first = check.clone();
+    caller.handle.ask(move |turn| check_first(&turn)).await??;
     let unkeyed = caller.unkeyed.add(id, &purchase, novelty);
     let terms = steward::await_terms(&caller, id, &purchase).await?;
     let ask = move |turn: Turn<Handset>| {
@@ -207,8 +211,10 @@ async fn decide(
     let (id, sees, unkeyed) = (RequestId(id?.0), caller.sees(), caller.unkeyed.clone());
     let ask = move |turn: Turn<Handset>| {
         unkeyed.key_in(turn.node, turn.now);
-        payment(turn.node, id).filter(|it| sees(it.purchase.payer)).ok_or_else(|| no_payment(id))?;
-        turn.node.handle_request(turn.now, word(id)).map_err(|error| Problem::invalid(error.to_string()))?;
+        let asked =
+            payment(turn.node, id).filter(|it| sees(it.purchase.payer)).ok_or_else(|| no_payment(id))?;
+        let decided = turn.node.handle_request(turn.now, word(id));
+        decided.map_err(|error| super::refunds::refusal(turn.node, &asked.purchase, error))?;
         payment(turn.node, id).ok_or_else(|| no_payment(id))
     };
     let payment = caller.handle.ask(ask).await??;

@@ -1,5 +1,6 @@
 //! A taking's receipt, and giving it back in whole or in parts.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use aide::axum::ApiRouter;
@@ -87,6 +88,19 @@ fn plan(
     Err(Problem::invalid(refusal))
 }
 
+/// Why the wallet has refused to make or confirm a payment. Its own words advise paying a doubtful refund by name, which must
+/// not be said of one that is known to have been made.
+pub(super) fn refusal(handset: &Handset, purchase: &Purchase, error: impl Display) -> Problem {
+    let given = |seq| forms::refunded_elsewhere(handset, purchase.payer, purchase.payee, seq);
+    Problem::invalid(match purchase.paid_for.refund_of().map_or(0, given) {
+        0 => error.to_string(),
+        sum => format!(
+            "{} of that payment was refunded from another handset, so this one refunds no more of it: do not give that back a second time",
+            money::show(sum)
+        ),
+    })
+}
+
 async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) -> Reply<forms::Refund> {
     let Json(form) = form?;
     let paid = match find_taking(&caller, &form.payer, form.seq).await {
@@ -125,8 +139,8 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
                     Ok::<_, Problem>((payment, is_another))
                 }
                 Plan::New(purchase) => {
-                    let made = turn.node.pay_as(turn.now, id, purchase, terms, Novelty::MayBeRepeat);
-                    made.map_err(|error| Problem::invalid(error.to_string()))?;
+                    let made = turn.node.pay_as(turn.now, id, purchase.clone(), terms, Novelty::MayBeRepeat);
+                    made.map_err(|error| refusal(turn.node, &purchase, error))?;
                     // With no `amount` it takes the sum of its first try.
                     let Plan::Repeat(payment) = plan(&taking, Some(id), wanted, turn.node)? else {
                         return Err(taken(id));

@@ -83,15 +83,17 @@ pub(super) fn wording(sale: &Sale, is_bill: bool) -> Asked<'_> {
 /// Asks the customer, if the sale has one, to pay it. Once it is cancelled, asks them not to.
 fn ask_customer(turn: Turn<Handset>, sale: &Sale) -> Result<(), Problem> {
     let Some(recipient) = sale.customer else { return Ok(()) };
+    if !sale.is_open() && turn.node.charter().has_left(recipient) {
+        // They cannot be told, and cannot pay it. For anyone else, a cancellation with no text is refused.
+        return Ok(());
+    }
     let (asked, key) = (wording(sale, bills::load(&turn)?.contains(&sale.id)), repeats::key_of(sale));
     let (id, body, key) = match sale.is_open() {
         true => (sale.id, asked.words(), key),
         false => (RequestId(sale.id.0 ^ WITHDRAWAL_BITS), asked.cancellation(), key.withdrawal()),
     };
     let (text, now) = (Text { sender: sale.seller, recipient, body }, turn.now);
-    let sent = key_in_text(turn, id, text, |node, text| node.write_under(now, id, text, key));
-    // A cancellation stands even if the customer cannot be told, as when they have left the exchange.
-    if sale.is_open() { sent.map(drop) } else { Ok(()) }
+    key_in_text(turn, id, text, |node, text| node.write_under(now, id, text, key)).map(drop)
 }
 
 /// A sale and its text reach the disk together, or neither does.

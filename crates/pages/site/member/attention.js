@@ -12,6 +12,8 @@ import { isFinal } from "./payment.js";
 
 /** @typedef {{ id: number, payer: string, payee: string, amount: number, keyed_s: number, state: string, waiting: string | null, release: string | null, release_asked: boolean }} Payment */
 
+/** @typedef {import("./bills.js").Bill} Bill */
+
 /** A phone that has never been told hears only of the failures that are this recent. */
 const FAILURE_S = 40 * 86_400;
 
@@ -33,13 +35,21 @@ function warning({ id, payee, amount, waiting }) {
     dismissal(id));
 }
 
+/** @param {Bill[]} bills */
+function billsToPay(bills) {
+  const owedOn = (/** @type {Bill[]} */ some) => some.reduce((sum, { owed }) => sum + owed, 0);
+  const doubtful = owedOn(bills.filter(({ paid_by_name_s }) => paid_by_name_s != null));
+  const doubt = doubtful > 0 ? ` ${t`Your payments by name may have settled ${money(doubtful)} of that.`}` : "";
+  return t`You have ${plural(bills.length, "bill")} to pay: ${money(owedOn(bills))}.` + doubt;
+}
+
 /** @returns {Promise<string[][]>} Each with the view that it leads to. */
 async function monthlyChores() {
-  /** @type {[{ to_pay: { owed: number }[] }, import("./standing.js").Order[]]} */
+  /** @type {[{ to_pay: Bill[] }, import("./standing.js").Order[]]} */
   const [{ to_pay }, orders] = await Promise.all([get("/v1/bills"), get("/v1/standing-orders")]);
   const refused = orders.map(({ instalments }) => instalments[0]?.payment).filter((it) => it?.state === "refused" && !read().includes(it.id));
   return [
-    ...(to_pay.length ? [["bills", t`You have ${plural(to_pay.length, "bill")} to pay: ${money(to_pay.reduce((sum, { owed }) => sum + owed, 0))}.`]] : []),
+    ...(to_pay.length ? [["bills", billsToPay(to_pay)]] : []),
     ...(orders.some(({ paused, relays_date }) => paused || relays_date) ? [["standing", t`Your standing orders are paused. Say which you still want.`]] : []),
     ...refused.map(({ id, amount }) => ["standing", t`A standing order’s ${money(amount)} was refused, and is not tried again. Pay it by hand.`, String(id)]),
   ];

@@ -8,16 +8,19 @@ import { rich, t } from "../shared/phrases.js";
 import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { personRow, time } from "./me.js";
+import { paidByName } from "./requests.js";
 import { startOfFirstTry } from "./tries.js";
 
 /**
- * @typedef {{ payee: string, sale: number, owed: number, note: string, at_s: number }} Bill
+ * @typedef {{ payee: string, sale: number, owed: number, note: string, at_s: number, paid_by_name_s: number | null }} Bill
  * @typedef {{ id: number, customer: string, amount: number, owed: number, note: string, at_s: number, may_be_paid: boolean, order_from: string | null }} Sent
  */
 
 /** @param {Bill} bill */
-const toPay = ({ payee, sale, owed, note, at_s }) =>
-  personRow(link("pay", { payee, amount: money(owed), note, sale }), payee, [time(at_s), note && [" · ", theirs(note)]], h("span.sum", {}, t`Pay ${money(owed)}`));
+const toPay = ({ payee, sale, owed, note, at_s, paid_by_name_s }) =>
+  personRow(link("pay", { payee, amount: money(owed), note, sale }), payee,
+    [time(at_s), note && [" · ", theirs(note)], paid_by_name_s != null && [" · ", h("span.undelivered", {}, paidByName(paid_by_name_s))]],
+    h("span.sum", {}, t`Pay ${money(owed)}`));
 
 /** @param {Sent} bill */
 const sentRow = ({ id, customer, amount, owed, note, at_s, may_be_paid, order_from }) =>

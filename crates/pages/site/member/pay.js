@@ -9,10 +9,12 @@ import { go, link } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { avatar, me } from "./me.js";
 import { paymentsTo } from "./paid.js";
+import { paidByName, requestFor } from "./requests.js";
 import { sumOf } from "./sale.js";
 import { startOfFirstTry } from "./tries.js";
 
 const OTHER_WAYS = { bills: t`Bills`, standing: t`Standing orders`, wages: t`Pay a sheet` };
+const CLOSED = { withdrawn: t`They have withdrawn this request. Do not pay it.`, paid_by_others: t`Someone else has paid all of this request. Do not pay it.` };
 const NOTE_BYTES_MAX = 200;
 /** A payment like one made this lately is more likely a slip than a second purchase. */
 const REPEAT_S = 10 * 60;
@@ -67,6 +69,13 @@ async function repeatsOf({ id, payee, amount, sale }) {
   return { count, words: count ? t`You have already put ${money(sumOf(forSale))} towards this sale. The till shows what is left to pay.` : "" };
 }
 
+/** What may have settled the request that this order pays, other than the member's own payments for it. */
+function doubtOf({ amount }, request) {
+  if (!request || request.lapsed) return "";
+  if (request.paid_by_name_s != null) return paidByName(request.paid_by_name_s);
+  return request.owed > 0 && request.owed < amount ? t`Only ${money(request.owed)} of this request is left to pay.` : "";
+}
+
 export async function confirm(values) {
   const sale = values.sale ? Number(values.sale) : null;
   const order = { id: Number(values.id), payee: values.payee ?? "", amount: Number(values.amount), note: values.note ?? "", sale };
@@ -74,13 +83,16 @@ export async function confirm(values) {
   const { room, checked, frozen } = me.account;
   if ((await paymentsTo(payee)).some((made) => made.id === id)) go("payment", { id }, { replace: true });
   const warning = h("p.note.waiting");
-  let warned = 0;
-  /** Returns whether there is a payment that the member has yet to be warned of. */
+  let warned = { count: 0, doubt: "" };
+  /** Returns whether there is something that the member has yet to be warned of. */
   const refresh = async () => {
-    const { count, words } = await repeatsOf(order);
-    Object.assign(warning, { hidden: !words, textContent: words });
-    const isNews = count > warned;
-    warned = count;
+    const [{ count, words }, request] = await Promise.all([repeatsOf(order), requestFor(payee, sale)]);
+    const [closed, doubt] = [CLOSED[request?.closed], doubtOf(order, request)];
+    const all = closed ?? [doubt, words].filter(Boolean).join(" ");
+    Object.assign(warning, { hidden: !all, textContent: all });
+    paying.hidden = Boolean(closed);
+    const isNews = paying.hidden || count > warned.count || (doubt !== "" && doubt !== warned.doubt);
+    warned = { count, doubt };
     return isNews;
   };
 
@@ -96,6 +108,7 @@ export async function confirm(values) {
     }
     go("payment", { id }, { replace: true });
   };
+  const paying = form(submit, h("button.large", {}, t`Pay ${money(amount)}`));
   const back = link("pay", { payee, amount: money(amount), note, sale, changing: 1 });
   return {
     title: t`Check and pay`,
@@ -108,7 +121,7 @@ export async function confirm(values) {
       warning,
       frozen && h("p.note.bad", {}, t`The steward has frozen your key, so this will probably be refused. Ask them to thaw it, or to move your account to a new one.`),
       checked && !frozen && amount > room && h("p.note.waiting", {}, t`That is more than the ${money(room)} that you have left, so it will probably be refused.`),
-      form(submit, h("button.large", {}, t`Pay ${money(amount)}`)),
+      paying,
       wait,
       h("a.button.plain", { href: back }, t`Change`),
       h("small", {}, t`Once it is paid, only they can give it back.`),

@@ -1,6 +1,6 @@
 // How one payment stands. Only the payee's own receipt turns it green.
 
-import { find, get, post } from "../shared/api.js";
+import { find, get, post, withQuery } from "../shared/api.js";
 import { action, h, show, theirs } from "../shared/dom.js";
 import { duration, money } from "../shared/format.js";
 import { rich, t } from "../shared/phrases.js";
@@ -31,6 +31,7 @@ const VERDICTS = {
 
 const SIGNED = ["waiting", t`Pending, not confirmed yet`];
 const HELD = ["waiting", t`Held: do you still want to pay?`];
+const REFUNDED = ["waiting", t`Held: refunded already`];
 const FROZEN = t`The steward has frozen your key. No money has moved. Ask them to thaw it, or to move your account to a new one.`;
 const WAS_FROZEN = t`Your key was frozen then, and no longer is. No money has moved.`;
 const LEAVING = t`One of you was leaving the exchange, or had left. No money has moved.`;
@@ -71,6 +72,12 @@ function obstacle({ refused_for, left_then }) {
   return t`${cause} No money has moved. Pay less, or ask the steward for a higher limit.`;
 }
 
+/** For a refund that is held: what another handset has given back of the same payment. */
+async function refundedElsewhere({ waiting, payee, refund_of }) {
+  if (waiting !== "confirmation" || refund_of == null) return 0;
+  return (await find(withQuery("/v1/receipt", { payer: payee, seq: refund_of })))?.refunded_elsewhere ?? 0;
+}
+
 export function payment({ id }) {
   const [sign, clock, choices] = [h("div", { role: "status" }), h("p.soft.centred"), h("div.stack")];
   const release = () => post(`/v1/payments/${id}/release`).then(wake);
@@ -84,12 +91,13 @@ export function payment({ id }) {
   ];
   const drawSign = (made) => {
     const { payee, amount, note, state, waiting, said_unpaid, taken_over } = made;
-    const [tone, heading, usual = WHY[waiting]] = { receipt: SIGNED, confirmation: HELD }[waiting] ?? VERDICTS[state];
-    const why = state === "refused" ? obstacle(made) ?? usual : taken_over ? TAKEN_OVER : said_unpaid ? SAID_UNPAID : usual;
+    const [tone, heading, usual = WHY[waiting]] = { receipt: SIGNED, confirmation: made.elsewhere > 0 ? REFUNDED : HELD }[waiting] ?? VERDICTS[state];
+    const why = made.elsewhere > 0 ? t`${money(made.elsewhere)} of their payment was refunded from another handset, so this refund will not be paid. Cancel it, and do not give that back a second time.`
+      : state === "refused" ? obstacle(made) ?? usual : taken_over ? TAKEN_OVER : said_unpaid ? SAID_UNPAID : usual;
     return verdict(tone, heading, amount != null && h("p.figure", {}, money(amount)), h("p", {}, rich`to ${h("strong", {}, theirs(payee))}`, note && [" · ", theirs(note)]), saleNumber(made.sale), h("p", {}, why));
   };
-  const drawChoices = ([chance, isAsked, isTooLate, isHeld, isRefund]) => [
-    isHeld && action(me.account.stood_down ? t`Take my account back and pay it` : t`It is still owed: pay it`, confirm),
+  const drawChoices = ([chance, isAsked, isTooLate, isHeld, isRefund, isRefunded]) => [
+    isHeld && !isRefunded && action(me.account.stood_down ? t`Take my account back and pay it` : t`It is still owed: pay it`, confirm),
     isAsked && isTooLate && h("p.note.waiting", {}, NOT_CANCELLED),
     chance in CANCELLING && (isAsked
       ? h("p.note", {}, CANCELLING[chance])
@@ -105,13 +113,14 @@ export function payment({ id }) {
     async refresh() {
       const made = await find(`/v1/payments/${Number(id) || 0}`);
       if (!made) return show(sign, null, () => h("p.note", {}, t`This handset has no record of that payment.`));
-      show(sign, made, drawSign);
+      const elsewhere = await refundedElsewhere(made);
+      show(sign, { ...made, elsewhere }, drawSign);
       const isUnderWay = made.waiting && !["steward", "confirmation"].includes(made.waiting);
       clock.textContent = isUnderWay ? outlook(made) : t`Made at ${time(made.keyed_s)}`;
       const { radio_answering, hears_relay } = me.account;
       const doubtsWitnesses = isUnderWay && !isFinal(made) && isOverdue(made) && radio_answering && hears_relay;
       show(witnesses, [doubtsWitnesses && await get("/v1/witnesses"), made.keyed_s], drawWitnesses);
-      show(choices, [made.release, made.release_asked, isFinal(made), made.waiting === "confirmation", made.refund_of != null], drawChoices);
+      show(choices, [made.release, made.release_asked, isFinal(made), made.waiting === "confirmation", made.refund_of != null, elsewhere > 0], drawChoices);
     },
   };
 }

@@ -5,10 +5,11 @@ import { action, field, form, h, show, theirs } from "../shared/dom.js";
 import { money, readMoney } from "../shared/format.js";
 import { listOf, rich, t } from "../shared/phrases.js";
 import { go, link } from "../shared/shell.js";
-import { me, personRow, stateBadge, time, verdict } from "./me.js";
+import { personRow, stateBadge, time, verdict } from "./me.js";
 import { receiptLink, sumOf } from "./sale.js";
 
 const MAY_BE_REFUNDED = t`This may have been refunded already: the handset has lost the record of some of your payments. Ask the customer, and pay them by name if it is still owed.`;
+const NO_MORE_REFUNDS = t`This handset refunds no more of it. If you owe them more than that, pay only the difference, by name.`;
 
 /** The till's line for a payment, which says what else has come for its sale. It is empty if the till has none. */
 async function tillLine({ payer, seq }) {
@@ -16,10 +17,11 @@ async function tillLine({ payer, seq }) {
   return paid.find((line) => line.customer === payer && line.seq === seq) ?? {};
 }
 
-const aboutSale = ({ for_sale, payments, over, was_cancelled, refundable }) => for_sale != null && [
+const aboutSale = ({ for_sale, payments, owed, over, was_cancelled, refundable }) => for_sale != null && [
   h("p", {}, payments.length > 1 ? t`It is one of ${payments.length} payments for sale ${for_sale}, which come to ${money(sumOf(payments))}.` : t`It is for sale ${for_sale}.`),
   payments.length > 1 && h("ul.rows", { "aria-label": t`Payments for this sale` },
     payments.map((made) => personRow(receiptLink(made.customer, made.seq), made.customer, null, h("span.sum", {}, money(made.amount))))),
+  owed > 0 && h("p.note.waiting", {}, t`${money(owed)} of that sale is not paid.`),
   over > 0 && h("p.note", {}, t`You hold ${money(over)} more than that sale’s price.`),
   was_cancelled && refundable > 0 && h("p.note.waiting", {}, t`That sale had been cancelled, or had lapsed. If they did not get the goods, refund it.`),
 ];
@@ -27,11 +29,10 @@ const aboutSale = ({ for_sale, payments, over, was_cancelled, refundable }) => f
 export async function receipt(which) {
   const { payer, seq, amount, signers, received_s, made_s, stamped_s, recovered, refund_of, note } = await get("/v1/receipt", which);
   const refunding = h("div.stack");
-  const drawRefund = ({ refunds, refundable, may_be_refunded }) => [
-    amount > refundable + sumOf(refunds) && refund_of == null && payer !== me.name &&
-      h("p.note", {}, t`${money(amount - refundable - sumOf(refunds))} was refunded from another handset.`),
+  const drawRefund = ({ refunds, refundable, refunded_elsewhere, may_be_refunded }) => [
+    refunded_elsewhere > 0 && h("p.note", {}, t`${money(refunded_elsewhere)} was refunded from another handset.`),
     refunds.map((made) => h("a.card.row", { href: link("payment", { id: made.id }) }, h("span.grow", {}, t`Refund of ${money(made.amount)}`), stateBadge(made.state))),
-    may_be_refunded ? h("p.note", {}, MAY_BE_REFUNDED) : refundable > 0 && h("a.button.danger", { href: link("refund", which) }, t`Refund`),
+    may_be_refunded ? h("p.note", {}, refunded_elsewhere > 0 ? NO_MORE_REFUNDS : MAY_BE_REFUNDED) : refundable > 0 && h("a.button.danger", { href: link("refund", which) }, t`Refund`),
   ];
   return {
     title: t`Receipt`,

@@ -8,8 +8,11 @@ import { rich, t } from "../shared/phrases.js";
 import { link } from "../shared/shell.js";
 import { nameToday, stateBadge, time } from "./me.js";
 
-/** @typedef {{ number: number, note: string, sale: number, given: number, owed: number, lapsed: boolean, state: string | null,
+/** @typedef {{ number: number, note: string, sale: number, given: number, owed: number, lapsed: boolean, closed: string | null, state: string | null,
  *   paid_before_s: number | null, paid_by_name_s: number | null }} Standing */
+
+/** The status of an answer about a newcomer whom the handset has yet to hear of. */
+const UNKNOWN_NAME = 422;
 
 /** The texts that a till writes, as crates/member/src/requests.rs words them on the air. */
 const OF_A_TILL = /^(Please pay|Bill: please pay|Cancelled: do not pay|Someone else has paid ([\d.]+) of) ([\d.]+)(?: for (.+))? \(sale (\d+)\)$/s;
@@ -40,6 +43,23 @@ export async function markRequests(name, texts) {
 }
 
 /**
+ * The request that a payment for this sale would pay, if the member has had one.
+ * @param {string} payee
+ * @param {number | null} sale
+ * @returns {Promise<Standing | undefined>}
+ */
+export async function requestFor(payee, sale) {
+  if (sale == null) return undefined;
+  /** @type {Standing[]} */
+  const requests = await get("/v1/requests", { with: await nameToday(payee) })
+    .catch((refusal) => (refusal.status === UNKNOWN_NAME ? [] : Promise.reject(refusal)));
+  return requests.filter((it) => it.sale === sale).pop();
+}
+
+/** @param {number} paid_s */
+export const paidByName = (paid_s) => t`You have paid them this sum by name since (${time(paid_s)}). That may have settled it.`;
+
+/**
  * What goes under the request's words.
  * @param {string} payee
  * @param {Standing} standing
@@ -50,7 +70,7 @@ export function answer(payee, { note, sale, given, owed, lapsed, state, paid_bef
   return [
     paid_before_s != null && h("small", {}, t`You paid a sale with this number and sum before this request came (${time(paid_before_s)}).`),
     given > 0 && h("small", {}, t`Your payments for this sale come to ${money(given)}.`),
-    owed > 0 && paid_by_name_s != null && h("small.undelivered", {}, t`You have paid them this sum by name since (${time(paid_by_name_s)}). That may have settled it.`),
+    owed > 0 && paid_by_name_s != null && h("small.undelivered", {}, paidByName(paid_by_name_s)),
     owed > 0 && (lapsed ? h("small", {}, t`This request has lapsed. If you still owe it, pay them by name.`) : button),
   ];
 }

@@ -73,21 +73,23 @@ function waitingSale({ id, number, server, amount, customer, order_from, may_be_
     owed < amount && h("small.ordered", {}, t`Only ${money(amount - owed)} paid`)));
 }
 
-function standing({ amount, state, refunds, refunded, recovered, made_s, was_cancelled }) {
+function standing({ amount, state, refunds, refunded, recovered, made_s, was_cancelled, owed }) {
   if (refunds.some((made) => made.state === "lapsed")) return ["quiet", t`Refund too old to trace`];
   if (sumOf(refunds) > refunded) return ["waiting", t`Refund of ${money(sumOf(refunds) - refunded)} pending`];
   if (refunded > 0) return ["quiet", refunded === amount ? t`Refunded` : t`${money(refunded)} refunded`];
   if (recovered) return ["quiet", t`Earlier payment`];
   if (was_cancelled) return ["waiting", t`Paid late: refund?`];
+  if (owed > 0) return ["waiting", t`Part payment`];
   if (state === "received") return ["quiet", t`Received`];
   return made_s == null ? ["good", t`Paid`] : ["quiet", t`Paid earlier`];
 }
 
-function purpose({ id, for_sale, payments, over, was_cancelled }) {
+function purpose({ id, for_sale, payments, owed, over, was_cancelled }) {
   if (for_sale == null) return t` · no sale`;
   const sale = was_cancelled ? t`cancelled sale ${for_sale}` : t`sale ${for_sale}`;
   const share = payments.length > 1 ? t`one of ${payments.length} payments for ${sale}` : id == null ? t`part of ${sale}` : sale;
-  return [` · ${share}`, over > 0 && [" · ", h("strong", {}, t`${money(over)} over the price`)]];
+  const gap = owed > 0 ? t`${money(owed)} not paid` : over > 0 && t`${money(over)} over the price`;
+  return [` · ${share}`, gap && [" · ", h("strong", {}, gap)]];
 }
 
 function paidSale(paid) {
@@ -97,8 +99,14 @@ function paidSale(paid) {
 }
 
 /** In a rush the list of payments is below the screen, so the latest are also over the keypad. */
-const justPaid = ({ customer, amount, for_sale }) =>
-  h("li", {}, h("span.sum", {}, `✓ ${money(amount)}`), theirs(customer), h("strong.number", {}, for_sale == null ? t`no sale` : h("bdi", {}, shortNumber(for_sale))));
+const justPaid = ({ customer, amount, for_sale, owed }) =>
+  h(owed > 0 ? "li.part" : "li", {}, h("span.sum", {}, owed > 0 ? t`Only ${money(amount)}` : `✓ ${money(amount)}`), theirs(customer), h("strong.number", {}, for_sale == null ? t`no sale` : h("bdi", {}, shortNumber(for_sale))));
+
+/** One that has just come and stands, whether or not it is the whole price. */
+const isNews = (paid) => standing({ ...paid, owed: 0 })[0] === "good";
+
+const announcement = ({ customer, amount, owed }) =>
+  t`${customer} has paid ${money(amount)}.` + (owed > 0 ? ` ${t`${money(owed)} of that sale is not paid.`}` : "");
 
 const givenBack = ({ customer, seq, amount, for_sale, at_s, recovered }) =>
   personRow(receiptLink(customer, seq), customer, [at_s != null && time(at_s), for_sale != null && t` · sale ${for_sale}`],
@@ -158,7 +166,7 @@ export function till({ date, day: dayId, shelf }) {
     async refresh() {
       const day = await get("/v1/till", { limit: PAID_SHOWN, search, ...period });
       const newest = day.paid.find(({ recovered }) => !recovered);
-      if (last && newest && day.count > last.count && !search) announce(t`${newest.customer} has paid ${money(newest.amount)}.`);
+      if (last && newest && day.count > last.count && !search) announce(announcement(newest));
       last = day;
       show(total, [day.count, day.total, day.refunded], drawTotal);
       show(servers, day.by_server, drawServers);
@@ -172,7 +180,7 @@ export function till({ date, day: dayId, shelf }) {
       [parts.hidden, uncounted.hidden, refunds.hidden] = [day.days.length < 2, !day.earlier, !day.refunds.length];
       paid.dataset.empty = search ? t`No payment has that customer or sale.` : period ? t`No payments that day.` : t`No payments today.`;
       showEach(refunds, day.refunds, givenBack);
-      if (!search) showEach(latest, day.paid.filter((it) => standing(it)[0] === "good").slice(0, JUST_PAID_SHOWN), justPaid);
+      if (!search) showEach(latest, day.paid.filter(isNews).slice(0, JUST_PAID_SHOWN), justPaid);
       showEach(waiting, day.waiting, shelf ? savedSale : waitingSale);
       showEach(paid, wasLeft() ? day.paid.map((it) => ({ ...it, note: "" })) : day.paid, paidSale);
     },

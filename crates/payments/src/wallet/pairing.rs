@@ -110,6 +110,16 @@ impl Sale {
         before != (self.opened_on, self.cancelled_at)
     }
 
+    /// Whether the till ended it only because it had forgotten this payment, which was made first. A sale that the seller
+    /// cancelled on the disk that opened it was unpaid then, whenever its order was stamped.
+    fn was_ended_in_error(&self, held: &Held, replaced_at: Option<Tick>) -> bool {
+        let Some(ended_at) = self.cancelled_at else { return false };
+        let ended_on = held.received_on - held.taking.received_at.since(ended_at);
+        let may_have_forgotten =
+            Some(self.opening.tick) < replaced_at || ended_at.since(self.opened_at) >= LAPSE;
+        may_have_forgotten && recovered_from(held).is_some_and(|made_on| made_on < ended_on)
+    }
+
     /// A link can name only a sale that was open to be named.
     fn is_named_by(&self, linked: &LinkedOrder) -> bool {
         linked.order.payment().is_some_and(|(payee, _)| payee == self.seller)
@@ -259,6 +269,11 @@ impl Till {
             paid.is_recovered = purse.booking_of(held, charter) == Booking::Earlier;
             let is_dated = paid.is_recovered || paid.for_sale.is_none();
             paid.made_on = recovered_from(held).filter(|&date| date > Time::ZERO && is_dated);
+            if let Some(sale) =
+                paid.sale.as_mut().filter(|it| it.was_ended_in_error(held, purse.replaced_at()))
+            {
+                sale.cancelled_at = None;
+            }
         }
 
         // An earlier release dropped the sale from the link of an order whose random mark looked like a tag.

@@ -8,6 +8,7 @@ use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Amount, MemberId};
 use harrow_member::account::{State, is_spent, payments_of};
 use harrow_member::money;
+use harrow_member::requests::Dealings;
 use harrow_node::{NOTE_BYTES_MAX, Node, Obstacle, PaidFor, Payment, Purchase, Request, Trouble, Waiting};
 
 use super::form::{Field, Form, Step};
@@ -86,6 +87,10 @@ fn key_in(
         if handset.troubles(now).contains(&retired) {
             return Err("Your account has a new key. Enter your words again, under More.".into());
         }
+        let dealings = Dealings::behind(handset, now, purchase);
+        if let Some(closed) = dealings.and_then(|it| it.request_for(purchase)?.closed) {
+            return Err(sentence(closed));
+        }
         let Some(terms) = handset.check_terms(now, request, purchase, waited) else { return Ok(None) };
         handset.pay(now, request, purchase.clone(), terms).map_err(sentence)?;
         Ok(Some(Page::One(request)))
@@ -115,8 +120,16 @@ fn confirm(device: &Device, purchase: Purchase) -> Option<Form> {
         it.purchase.payment() == purchase.payment() && (is_recent || State::of(it) == State::Pending)
     };
     let form = terms(Form::new("Pay this?"), device, &purchase).line("");
-    let form = form.when(payments_of(device.handset()?, purchase.payer).iter().any(is_like), |form| {
-        form.styled(Style::Warning, "You have a payment like it already. This would be another.")
+    let dealings = Dealings::behind(device.handset()?, device.now, &purchase);
+    let doubt = if payments_of(device.handset()?, purchase.payer).iter().any(is_like) {
+        Some("You have a payment like it already. This would be another.")
+    } else {
+        let paid_by_name_at = dealings.and_then(|it| it.request_for(&purchase)?.paid_by_name_at);
+        paid_by_name_at
+            .map(|_| "You have paid them this sum by name since they asked. That may have settled it.")
+    };
+    let form = form.when(doubt.is_some(), |form| {
+        form.styled(Style::Warning, doubt.unwrap_or_default())
             .choice("Do not pay", |_, _| Ok(Step::Root(Paying(Page::All(0)))))
     });
     Some(form.choice("Pay", move |device, _| {

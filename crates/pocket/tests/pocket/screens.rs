@@ -107,6 +107,33 @@ fn a_request_that_is_cancelled_or_has_lapsed_cannot_be_paid_and_a_bill_can() -> 
 }
 
 #[test]
+fn a_request_that_is_withdrawn_at_the_last_step_is_not_paid() -> Result<(), Stuck> {
+    let mut valley = Valley::with_ada(SECTORS)?;
+    let asked = ask(&mut valley, 380, "");
+    valley.read_text("Bruno", "Please pay 3.80")?;
+    valley.choose("Pay 3.80")?;
+    valley.stall_writes("Ada", &asked.cancellation());
+    valley.run_for(Duration::from_secs(45));
+    assert_shows(&valley.choose("Pay")?, "have withdrawn");
+    assert_shows(&valley.go_home()?, "200.00 left to spend");
+    Ok(())
+}
+
+#[test]
+fn a_request_whose_sum_was_paid_by_name_hours_ago_warns_before_it_is_paid() -> Result<(), Stuck> {
+    let mut valley = Valley::with_ada(SECTORS)?;
+    ask(&mut valley, 380, "");
+    valley.wait_for("new)")?;
+    valley.key_in_payment("Bruno", "3.80", "")?;
+    valley.choose("Pay")?;
+    valley.run_for(Duration::from_secs(2 * 3600));
+    valley.enter(PIN)?;
+    valley.read_text("Bruno", "Please pay 3.80")?;
+    assert_shows(&valley.choose("Pay 3.80")?, "settled it. Do not pay");
+    Ok(())
+}
+
+#[test]
 fn texts_go_both_ways_and_a_long_one_can_be_read_to_its_end() -> Result<(), Stuck> {
     let mut valley = Valley::with_ada(SECTORS)?;
     assert_shows(&valley.write_text("Bruno", "Any curds?")?, "not delivered yet");

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use harrow_base::RequestId;
 use harrow_charter::{Charter, MemberId};
-use harrow_node::pairing::{self, Booking, DayLine, GivenBack, Paid, Sums, Unpaid};
+use harrow_node::pairing::{self, Booking, DayLine, GivenBack, Paid, Source, Sums, Unpaid};
 use harrow_node::{Day, Handset, Refunds};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -77,13 +77,13 @@ pub struct Sale {
     pub for_sale: Option<u64>,
     /// All that were made for that sale, oldest first.
     pub payments: Vec<SalePayment>,
-    /// What is still to pay of a sale that is not paid.
+    /// What is still to pay of a sale that is not paid, or of the sale of which this is a part payment.
     #[serde(default)]
     pub owed: u64,
     /// How much more than its price the stall holds of that sale.
     #[serde(default)]
     pub over: u64,
-    /// It was cancelled or had lapsed, whether or not it has been paid since.
+    /// It was cancelled or had lapsed while it was unpaid, whether or not it has been paid since.
     pub was_cancelled: bool,
     /// The name of the phone that rang the sale up.
     pub server: Option<String>,
@@ -117,6 +117,8 @@ pub struct Refunding {
     pub refund: Option<Payment>,
     /// The sum of those whose money has moved, and of any that another handset made.
     pub refunded: u64,
+    /// The sum of those that another handset made, which are not in the list.
+    pub refunded_elsewhere: u64,
     /// What none of them covers.
     pub refundable: u64,
 }
@@ -124,28 +126,43 @@ pub struct Refunding {
 /// The refunds of one member's takings.
 struct TillRefunds {
     requests: Refunds,
-    /// What has been asked for and what has moved, by the taking's payer and number.
-    sums: BTreeMap<(MemberId, u32), (u64, u64)>,
+    /// By the taking's payer and number.
+    sums: BTreeMap<(MemberId, u32), RefundSums>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct RefundSums {
+    asked: u64,
+    moved: u64,
+    elsewhere: u64,
+}
+
+/// What other handsets have given back of the customer's payment at this number.
+pub(crate) fn refunded_elsewhere(handset: &Handset, seller: MemberId, customer: MemberId, seq: u32) -> u64 {
+    let refunds = TillRefunds::new(handset, &handset.given_back(seller));
+    refunds.sums.get(&(customer, seq)).map_or(0, |it| it.elsewhere)
 }
 
 impl TillRefunds {
     fn new(handset: &Handset, given_back: &[GivenBack]) -> Self {
-        let mut sums = BTreeMap::new();
-        for GivenBack { entry, ticks, .. } in given_back {
-            let (asked, moved) = sums.entry((entry.customer, entry.seq)).or_insert((0, 0));
-            *asked += entry.amount.hundredths();
-            *moved += ticks.moved.map_or(0, |_| entry.amount.hundredths());
+        let mut sums = BTreeMap::<_, RefundSums>::new();
+        for GivenBack { source, entry, ticks } in given_back {
+            let (sums, amount) =
+                (sums.entry((entry.customer, entry.seq)).or_default(), entry.amount.hundredths());
+            sums.asked += amount;
+            sums.moved += ticks.moved.map_or(0, |_| amount);
+            sums.elsewhere += if matches!(source, Source::Past(_)) { amount } else { 0 };
         }
         Self { requests: Refunds::among(handset.payments()), sums }
     }
 
-    fn sums_of(&self, Paid { taking, .. }: &Paid) -> (u64, u64) {
+    fn sums_of(&self, Paid { taking, .. }: &Paid) -> RefundSums {
         self.sums.get(&(taking.payer, taking.seq)).copied().unwrap_or_default()
     }
 
     /// What the stall holds of the taking, and is not giving back.
     fn left_of(&self, paid: &Paid) -> u64 {
-        paid.taking.amount.hundredths().saturating_sub(self.sums_of(paid).0)
+        paid.taking.amount.hundredths().saturating_sub(self.sums_of(paid).asked)
     }
 
     fn form(&self, charter: &Charter, paid: &Paid) -> Refunding {
@@ -154,7 +171,8 @@ impl TillRefunds {
         Refunding {
             refund: forms.last().cloned(),
             refunds: forms,
-            refunded: self.sums_of(paid).1,
+            refunded: self.sums_of(paid).moved,
+            refunded_elsewhere: self.sums_of(paid).elsewhere,
             refundable: if paid.is_trade() { self.left_of(paid) } else { 0 },
         }
     }
@@ -207,7 +225,7 @@ impl<'a> SaleForms<'a> {
             customer: name(self.charter, taking.payer),
             seq: taking.seq,
             amount: taking.amount.hundredths(),
-            refunded: self.refunds.sums_of(paid).1,
+            refunded: self.refunds.sums_of(paid).moved,
         };
         self.takings_for(sale).map(form).collect()
     }
@@ -264,6 +282,9 @@ impl<'a> SaleForms<'a> {
 
     pub fn paid(&self, handset: &Handset, paid: &Paid) -> Sale {
         let (taking, sale) = (&paid.taking, paid.sale.as_ref());
+        let is_settled = paid.for_id.is_some_and(|id| self.takings_for(id).any(|it| it.sale.is_some()));
+        let (held, price) =
+            paid.for_id.zip(paid.price).map_or((0, 0), |(id, price)| (self.held_of(id), price.hundredths()));
         Sale {
             id: sale.map(|sale| sale.id.0),
             number: sale.map(|sale| sale.number.0),
@@ -271,11 +292,8 @@ impl<'a> SaleForms<'a> {
             price: sale.map(|sale| sale.amount.hundredths()),
             for_sale: paid.for_sale.map(|number| number.0),
             payments: paid.for_id.map(|id| self.payments_for(id)).unwrap_or_default(),
-            owed: 0,
-            over: paid
-                .for_id
-                .zip(paid.price)
-                .map_or(0, |(it, price)| self.held_of(it).saturating_sub(price.hundredths())),
+            owed: if is_settled { 0 } else { price.saturating_sub(held) },
+            over: held.saturating_sub(price),
             was_cancelled: sale.is_some_and(|sale| !sale.is_open()),
             server: paid.server.clone(),
             customer: Some(name(self.charter, taking.payer)),
