@@ -7,6 +7,7 @@ use alloc::string::String;
 
 use serde::{Deserialize, Serialize};
 
+use crate::stewardship::Change;
 use crate::{Amount, Charter, MemberId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +28,18 @@ impl Charter {
     /// The part of a balance that no payment has made: what it was founded with, and what closures have moved.
     pub fn opening_balance(&self, member: MemberId) -> i128 {
         self.founding_balance(member) + self.closure_postings(member).sum::<i128>()
+    }
+
+    /// The numbers of the amendments that have changed the member's opening balance, in order.
+    pub fn opening_amendments(&self, member: MemberId) -> impl Iterator<Item = u32> {
+        self.amendments().iter().filter_map(move |it| {
+            let accounts = match &it.change {
+                Change::Reassign { from, to } => [*from, *to],
+                Change::Close { closure, .. } => [closure.member, closure.heir],
+                _ => return None,
+            };
+            accounts.contains(&member).then_some(it.number)
+        })
     }
 
     pub fn founding_balance(&self, member: MemberId) -> i128 {

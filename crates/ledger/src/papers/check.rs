@@ -2,6 +2,9 @@
 //!
 //! Only that member need believe it, so each seat authenticates its own view with a tag under the key that the two share.
 //! The tags are XORed into one, as an aggregate MAC. The seats need not agree, and the handset weighs what each said.
+//!
+//! A view's sums give a balance only with the opening balance that the seat goes by. So a tag also covers the amendments that
+//! have changed that, and fails at a handset that lacks one. They are not sent, and cost no airtime.
 
 use alloc::collections::BTreeMap;
 use alloc::collections::btree_map::Entry;
@@ -87,7 +90,10 @@ impl Check {
     }
 
     fn tag_of(&self, seat: Seat, secret: &AgreementKey, other: &PublicKey, charter: &Charter) -> u32 {
-        let said = ((self.member, self.nonce), self.views[&seat].clone()).to_bytes(charter);
+        let (view, age) = &self.views[&seat];
+        let mut said = ((self.member, self.nonce), (view.clone(), *age)).to_bytes(charter);
+        let moves = charter.opening_amendments(self.member).filter(|&number| number <= view.edition);
+        said.extend(moves.flat_map(u32::to_be_bytes));
         Nonce::tag(&secret.shared_with(other, "harrow 2027 check"), &[&charter.id[..], &said].concat()).0
     }
 }

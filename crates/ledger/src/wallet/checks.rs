@@ -112,9 +112,6 @@ impl Views {
         let asked = self.asked.iter().find(|(nonce, _)| *nonce == check.nonce);
         let Some(&(_, asked_at)) = asked.filter(|_| check.is_genuine(key, charter)) else { return false };
         for (&seat, (view, age_s)) in &check.views {
-            if view.edition > charter.edition() && charter.opening_may_move(check.member) {
-                continue;
-            }
             if self.by_seat.get(&seat).is_none_or(|earlier| earlier.asked_at <= asked_at) {
                 // A clock that began at zero cannot express an earlier moment.
                 let age = age_s.map(|it| Duration::from_secs(it.into()));

@@ -1,7 +1,7 @@
 //! An opening balance that the steward gives to another account, while its members trade.
 
 use harrow_charter::keys::Application;
-use harrow_charter::stewardship::AmendmentError;
+use harrow_charter::stewardship::{AmendmentError, Closure};
 use harrow_charter::{MemberId, NewMember, OpeningBalance};
 
 use super::*;
@@ -114,4 +114,45 @@ fn a_handset_that_starts_without_the_correction_calls_no_balance_checked() {
         exchange.wait_s(3600);
         assert!(exchange.is_balance_checked(handset(ANN), ANN));
     }
+}
+
+/// Ann dies with 3,000, which goes to Ben. These nodes do not hear of that.
+fn bequest(unaware: &[Address]) -> Exchange {
+    let (mut exchange, deputy) = (exchange(), Secret::from_seed(&[201; 32]));
+    exchange.pay(CAT, ANN, 3000);
+    exchange.settle();
+    let appointment = Successor::sign(HandsetId(CAT.0), &deputy, &exchange.charter);
+    amend(&mut exchange, Change::Deputy(Some(appointment)), &[]);
+    amend(&mut exchange, Change::Membership { member: ANN, membership: Membership::Leaving }, &[]);
+    let closure = Closure::sign(ANN, BEN, amount(3000), &deputy, &exchange.charter).unwrap();
+    amend(&mut exchange, Change::Close { closure, date_s: 0 }, unaware);
+    exchange
+}
+
+#[test]
+fn an_heir_who_starts_without_the_closure_calls_no_balance_checked() {
+    let mut exchange = bequest(&[handset(BEN)]);
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(600);
+    assert!(!exchange.is_balance_checked(handset(BEN), BEN));
+    exchange.adopt(exchange.charter.clone(), &[]);
+    exchange.wait_s(3600);
+    assert!(exchange.is_balance_checked(handset(BEN), BEN));
+    assert_eq!(exchange.balance(BEN), 3000);
+}
+
+#[test]
+fn a_closure_holds_up_no_check_of_another_members_account() {
+    let mut exchange = bequest(&[handset(CAT)]);
+    exchange.switch_on(handset(CAT));
+    exchange.wait_s(600);
+    assert!(exchange.is_balance_checked(handset(CAT), CAT));
+}
+
+#[test]
+fn an_heir_is_checked_by_witnesses_of_whom_some_lack_the_closure() {
+    let mut exchange = bequest(&exchange().witnesses(BEN)[..3]);
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(600);
+    assert!(exchange.is_balance_checked(handset(BEN), BEN));
 }
