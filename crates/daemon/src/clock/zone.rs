@@ -25,11 +25,15 @@ pub fn of(folder: &Folder) -> TimeZone {
     told(folder).unwrap_or_else(TimeZone::system)
 }
 
-/// Keeps a zone that a member has given, unless the one in hand fits the founding and this one does not, as a visitor's may not.
+/// Keeps a zone that a member has given, unless the one in hand is likelier to be the valley's. A visitor's may not fit the
+/// founding. A private browser's may, in one season, but names no place.
 pub fn keep(folder: &Folder, clock: &Clock, zone: &TimeZone) -> Result<()> {
-    let is_better =
-        |kept: TimeZone| kept != *zone && (fits_founding(zone, clock) || !fits_founding(&kept, clock));
-    if let Some(name) = zone.iana_name().filter(|_| told(folder).is_none_or(is_better)) {
+    let rank = |zone: &TimeZone| (fits_founding(zone, clock), names_place(zone));
+    let is_better = match told(folder) {
+        Some(kept) => kept != *zone && rank(zone) >= rank(&kept),
+        None => names_place(zone) || rank(zone) >= rank(&TimeZone::system()),
+    };
+    if let Some(name) = zone.iana_name().filter(|_| is_better) {
         tracing::info!(zone = name, "the valley's time zone is set");
         write_durably(&folder.path().join(FILE), name.as_bytes())?;
     }
@@ -55,6 +59,14 @@ fn fits_founding(zone: &TimeZone, clock: &Clock) -> bool {
     founding(clock).is_some_and(|founding| start_of_day(zone, founding) == Some(founding))
 }
 
+/// A browser that hides its zone gives UTC, or Iceland's, which is the same. That counts only at a handset that is set to it.
+fn names_place(zone: &TimeZone) -> bool {
+    zone.iana_name().is_some_and(|name| match name {
+        "Atlantic/Reykjavik" => TimeZone::system().iana_name() == Some(name),
+        _ => name.contains('/') && !name.starts_with("Etc/"),
+    })
+}
+
 fn start_of_day(zone: &TimeZone, moment: Timestamp) -> Option<Timestamp> {
     Some(moment.to_zoned_datetime(zone.clone()).start_of_day().ok()?.timestamp())
 }
@@ -75,7 +87,11 @@ mod tests {
 
     /// The folder of an exchange that was founded in Berlin's summer, once these zones have been given in turn.
     fn told_of(zones: &[&str]) -> (tempfile::TempDir, Clock) {
-        let (place, start_unix_s) = (tempfile::tempdir().unwrap(), unix_s("2026-07-01T00:00+02"));
+        founded_and_told_of("2026-07-01T00:00+02", zones)
+    }
+
+    fn founded_and_told_of(founding: &str, zones: &[&str]) -> (tempfile::TempDir, Clock) {
+        let (place, start_unix_s) = (tempfile::tempdir().unwrap(), unix_s(founding));
         let clock = Clock { start_unix_s, start_reading_s: 0.0, speed: 1.0, slowdown: None };
         zones
             .iter()
@@ -103,6 +119,16 @@ mod tests {
     fn a_visitors_phone_does_not_move_the_valleys_midnight() {
         for zones in [["Europe/Berlin", "America/Chicago"], ["America/Chicago", "Europe/Berlin"]] {
             assert_eq!(of(&Folder::at(told_of(&zones).0.path())).iana_name(), Some("Europe/Berlin"));
+        }
+    }
+
+    #[test]
+    fn a_private_browser_does_not_move_the_midnight_of_a_valley_that_was_founded_in_londons_winter() {
+        for hidden in ["UTC", "Etc/GMT", "Atlantic/Reykjavik"] {
+            for zones in [["Europe/London", hidden], [hidden, "Europe/London"]] {
+                let (place, _) = founded_and_told_of("2027-01-10T00:00Z", &zones);
+                assert_eq!(of(&Folder::at(place.path())).iana_name(), Some("Europe/London"), "{zones:?}");
+            }
         }
     }
 }
