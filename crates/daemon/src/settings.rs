@@ -32,6 +32,15 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// The examples have no founding's date. A relay's key is made before there is one, so only running a node needs it.
+    pub fn check_start(&self) -> Result<()> {
+        ensure!(
+            self.clock.start_unix_s != 0 || self.plan.region == Region::Simulated,
+            "clock.start_unix_s: it has not been filled in: copy it from the settings.toml of another node"
+        );
+        Ok(())
+    }
+
     /// Whether a node with these settings can take part in an exchange on this band, and keep its region's rules.
     pub fn check(&self, band: &Band) -> Result<()> {
         let channels = band.channels;

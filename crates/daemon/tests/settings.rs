@@ -14,6 +14,19 @@ fn the_shipped_settings_can_be_read_and_use_the_eu868_plan() {
 }
 
 #[test]
+fn an_example_whose_start_was_left_as_it_is_is_refused_by_that_settings_name() {
+    for example in [
+        include_str!("../../../deploy/relay/settings.toml"),
+        include_str!("../../../deploy/handset/settings.toml"),
+    ] {
+        let mut settings: Settings = toml::from_str(example).unwrap();
+        assert!(settings.check_start().unwrap_err().to_string().starts_with("clock.start_unix_s"));
+        settings.clock.start_unix_s = 1_798_761_600;
+        settings.check_start().unwrap();
+    }
+}
+
+#[test]
 fn settings_that_would_pass_the_duty_cycle_are_refused() {
     let shipped = include_str!("../../../deploy/handset/settings.toml");
     let check =

@@ -143,7 +143,8 @@ impl fmt::Display for Trouble {
                 };
                 write!(
                     out,
-                    "This clock is {count} {unit} {way} the relays', so the times shown here are wrong. Set it."
+                    "This clock is {count} {unit} {way} the relays', so the times shown here are wrong. \
+                     Set it, or if it is right, correct start_unix_s in settings.toml."
                 )
             }
             Self::NeighbourDown { name } => {

@@ -65,7 +65,7 @@ impl Finding {
                 ("Short of airtime", "if that is usual, it needs another relay beside it")
             }
             Self::Outdated => ("Older version", "upgrade it at the next visit"),
-            Self::ClockWrong => ("Clock wrong", "set it at the next visit"),
+            Self::ClockWrong => ("Clock wrong", "set it at the next visit, or correct its start_unix_s"),
         }
     }
 }
