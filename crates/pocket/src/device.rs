@@ -1,5 +1,6 @@
 //! The node on its board. It takes an input, saves what came of it, and only then lets anything out.
 
+mod clock;
 mod keys;
 mod profile;
 
@@ -21,6 +22,7 @@ use harrow_node::rows::mark_as_old;
 use harrow_node::{Atlas, Boot, Fetcher, Handset, Node, Notice, Output, Owner, to_17};
 use rand::{Rng, SeedableRng};
 
+use self::clock::Stepout;
 pub use self::keys::Claim;
 pub use self::profile::{Applicant, Plea, Profile, ROWS_FORMAT};
 use self::profile::{FIRST_ROWS_FORMAT, LABEL, READ};
@@ -29,8 +31,6 @@ use crate::{BadExchange, Board, Exchange, Flash, FlashError, View};
 
 /// Memory holds the rows twice: as the store has them, and as the node does. This many fit in 8 MB, with both.
 const ROWS_BYTES_MAX: usize = 1536 << 10;
-/// A clock that is further than this from the relays' date is set by it.
-const CLOCK_ERROR_MAX: Duration = Duration::from_secs(600);
 
 /// Why the handset cannot start.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -112,7 +112,7 @@ pub struct Device {
     is_stirred: bool,
     owed: Owed,
     commands: Vec<Command>,
-    has_set_clock: bool,
+    stepout: Stepout,
 }
 
 impl Device {
@@ -147,6 +147,7 @@ impl Device {
         let start = continuity::judge(store.rows(), mark).start();
         let mut device = Self {
             now: board.now(),
+            stepout: Stepout::new(board.now()),
             uptime: Duration::ZERO,
             mark,
             dice: Dice::from_seed(board.entropy()),
@@ -164,7 +165,6 @@ impl Device {
             is_stirred: false,
             owed: Owed::Nothing,
             commands: Vec::new(),
-            has_set_clock: false,
         };
         device.build(start);
         Ok(device)
@@ -426,13 +426,13 @@ impl Device {
         }
     }
 
-    /// A machine's time cannot jump, so it restarts. That is done once, so that no false date can keep it restarting.
+    /// A machine's time cannot jump, so it restarts.
     fn heed_date(&mut self) {
-        let date = self.handset().filter(|_| !self.has_set_clock).and_then(|it| it.known_date(self.now));
-        if let Some(date) = date.filter(|date| date.abs_diff(self.now) > CLOCK_ERROR_MAX) {
+        let date = self.handset().and_then(|it| it.known_date(self.now));
+        if let Some(date) = date.filter(|&date| self.stepout.hear(self.now, date)) {
             tracing::info!(from_s = self.now.as_secs(), to_s = date.as_secs(), "the clock is set by radio");
             self.board.set_clock(date);
-            (self.now, self.has_set_clock) = (self.board.now(), true);
+            self.now = self.board.now();
             self.restart();
         }
     }

@@ -198,6 +198,21 @@ fn a_clock_that_has_lost_its_date_is_set_by_radio() -> Result<(), Stuck> {
 }
 
 #[test]
+fn a_clock_that_has_kept_time_gives_way_only_to_a_date_that_lasts() -> Result<(), Stuck> {
+    let (mut valley, day) = (Valley::with_ada(256)?, Duration::from_secs(86_400));
+    valley.bench.borrow_mut().behind = day;
+    valley.restart();
+    valley.enter(PIN)?;
+    valley.key_in_payment("Bruno", "1", "")?;
+    valley.choose("Pay")?;
+    valley.wait_for("[Paid]")?;
+    assert_eq!(valley.bench.borrow().behind, day);
+    valley.run_for(day);
+    valley.run_until(|it| it.bench.borrow().behind < Duration::from_secs(60));
+    Ok(())
+}
+
+#[test]
 fn rows_of_another_format_or_exchange_are_left_as_they_are() {
     for (format, why) in [(ROWS_FORMAT + 1, Unfit::Format(ROWS_FORMAT + 1)), (ROWS_FORMAT, Unfit::Foreign)] {
         let (valley, mut writes) = (Valley::new(32), Writes::default());
