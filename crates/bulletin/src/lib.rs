@@ -17,7 +17,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Writes};
-use harrow_base::{Dice, Time};
+use harrow_base::{Dice, Readings, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
@@ -54,6 +54,10 @@ pub enum PostError {
     Full(u8),
     #[error("no relay has given this handset the date yet: try again in a few minutes")]
     NoDate,
+    #[error(
+        "this handset's clock and the relays disagree about the date: set the clock, or tell the steward if it is right"
+    )]
+    DatesDiffer,
     #[error("this key is frozen or retired, or its member has left: ask the steward")]
     Barred,
     #[error("this handset has no such line, or it has been replaced: look at the list again")]
@@ -95,6 +99,9 @@ impl Bulletin {
         body: String,
     ) -> Result<Line, PostError> {
         let (date, topic) = (turn.date.ok_or(PostError::NoDate)?, kind.topic().ok_or(PostError::Unknown)?);
+        // Under a false date it would take the slot of a line that only seems to have expired.
+        let readings = Readings { by_clock: turn.now, by_relays: date };
+        let date = readings.borne_out().ok_or(PostError::DatesDiffer)?.time();
         line::is_fit(&body).then_some(()).ok_or(PostError::BadBody)?;
         (1..=topic.days()).contains(&days).then_some(()).ok_or(PostError::BadDays(topic.days()))?;
         let slots = (0..topic.slots()).map(|number| Slot { author, topic, number });

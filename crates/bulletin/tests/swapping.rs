@@ -217,3 +217,19 @@ fn nothing_is_said_in_a_rush_and_only_a_members_own_line_while_a_market_is_on_el
     assert!((0..40).all(|it| valley.shown(it, Topic::Offers) == ["Eggs"]));
     assert!(valley.frames < 3600 / 7, "{}", valley.frames);
 }
+
+#[test]
+fn a_false_date_posts_nothing_and_costs_no_offer_its_slot() {
+    let mut valley = Valley::new();
+    let bodies = ["a", "b", "c", "d", "e"];
+    bodies.iter().for_each(|it| drop(valley.post(1, Kind::Offer, 30, it).unwrap()));
+    let key = valley.key(1);
+    for date in [valley.now + 75 * DAY, valley.now - DAY] {
+        let posted = valley.with(1, |it, turn| {
+            turn.date = Some(date);
+            it.post(turn, (MemberId::at(1), &key), Kind::Offer, 30, "f".into())
+        });
+        assert_eq!(posted, Err(PostError::DatesDiffer));
+        assert_eq!(valley.shown(1, Topic::Offers), bodies);
+    }
+}

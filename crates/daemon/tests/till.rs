@@ -187,10 +187,11 @@ fn is_open(sale: &Sale, now: Time, date: Option<Time>) -> bool {
 }
 
 #[test]
-fn a_sale_lapses_by_the_relays_date_whatever_the_tills_clock_has_done() {
+fn a_sale_lapses_across_a_start_only_if_the_relays_and_the_tills_clock_both_say_so() {
     let dated = Sale { opened_on: Some(hour(100)), ..sale(20) };
     assert!(is_open(&dated, hour(24), Some(hour(101))), "the clock was set forward");
-    assert!(!is_open(&dated, hour(1), Some(hour(113))), "the clock stood still");
+    assert!(is_open(&dated, hour(1), Some(hour(1900))), "the relays' date is ahead, or was behind");
+    assert!(!is_open(&dated, hour(13), Some(hour(113))));
     assert_eq!([11, 13].map(|at| is_open(&sale(20), hour(at), Some(hour(100)))), [true, false]);
 }
 

@@ -242,6 +242,20 @@ fn set_clocks(at: u64, error_s: f64) -> impl Iterator<Item = (u64, Verb)> {
     })
 }
 
+/// The same, but the desk's own clock stays right.
+fn set_relays_clocks(at: u64, error_s: f64) -> impl Iterator<Item = (u64, Verb)> {
+    set_clocks(at, error_s).filter(|(_, verb)| !matches!(verb, Verb::Clock { node, .. } if node == "h0"))
+}
+
+#[test]
+fn no_notice_is_signed_under_a_date_that_only_the_relays_give() {
+    let scenario = scenario(set_relays_clocks(1, 75.0 * DAY as f64));
+    let mut simulation =
+        play(&scenario, &[(HOUR, Task::Announce { village: None, body: "ford".into() })], 2 * HOUR);
+    assert_eq!(handset(&scenario, &simulation, STEWARD).desk().unwrap().notices().count(), 0);
+    assert!(simulation.take_stock().troubles.concat().contains("disagree about the date"));
+}
+
 /// More are issued than a handset or the desk keeps.
 #[test]
 fn a_notice_is_kept_though_the_date_has_gone_back_behind_all_that_are() {

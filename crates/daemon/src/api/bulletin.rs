@@ -97,7 +97,7 @@ impl From<PostError> for Problem {
             PostError::BadBody => Self::invalid(format!("body: {error}")),
             PostError::BadDays(_) => Self::invalid(format!("days: {error}")),
             PostError::Full(_) | PostError::Barred => Self::invalid(error.to_string()),
-            PostError::NoDate => Self(StatusCode::CONFLICT, error.to_string()),
+            PostError::NoDate | PostError::DatesDiffer => Self(StatusCode::CONFLICT, error.to_string()),
             PostError::Unknown => Self(StatusCode::NOT_FOUND, error.to_string()),
         }
     }

@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Duration;
+use harrow_base::{Duration, Readings};
 use harrow_ledger::wallet::Held;
 
 use super::drawer::Drawer;
@@ -34,8 +34,10 @@ impl Drawer {
             return Ok(());
         }
         // Either clock may have leapt ahead, so a taking is old only if both say so.
-        let age =
-            |held: &Held| turn.now.since(held.taking.received_at).min(turn.date().since(held.received_on));
+        let now = Readings { by_clock: turn.now, by_relays: turn.date() };
+        let age = |held: &Held| {
+            now.since(Readings { by_clock: held.taking.received_at, by_relays: held.received_on })
+        };
         let mut old = Vec::from_iter(self.held.values().filter(|held| age(held) > KEPT_FOR));
         let is_of_sale = links.of_sales(turn.charter);
         old.retain(move |held| !is_of_sale(held));

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 use alloc::{format, vec};
 
 use harrow_base::disk::Table;
-use harrow_base::{Duration, RequestId, Time};
+use harrow_base::{Duration, Readings, RequestId, Time};
 use harrow_charter::{Amount, Charter, MemberId};
 use harrow_ledger::wallet::{Held, Tender};
 use serde::{Deserialize, Serialize};
@@ -99,12 +99,11 @@ impl Sale {
             self.opened_on = self.opened_on.or(date.map(|date| date - age));
             age
         } else {
-            // The till's clock may have been set since, so it never decides alone.
-            let by_date = date.map(|date| match self.opened_on {
-                Some(opened_on) => date.since(opened_on),
-                None => date.min(now).since(self.opened_at),
-            });
-            now.since(run.started_at).max(by_date.unwrap_or_default())
+            // Either clock may have been set since, so neither decides alone.
+            let opened =
+                Readings { by_clock: self.opened_at, by_relays: self.opened_on.unwrap_or(self.opened_at) };
+            let by_both = date.map(|by_relays| Readings { by_clock: now, by_relays }.since(opened));
+            now.since(run.started_at).max(by_both.unwrap_or_default())
         };
         self.cancelled_at = self.cancelled_at.or((age_min >= LAPSE).then_some(now));
         before != (self.opened_on, self.cancelled_at)

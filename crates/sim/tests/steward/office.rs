@@ -100,6 +100,17 @@ fn an_audit_is_dated_by_the_relays_and_not_by_a_flat_clock() {
 }
 
 #[test]
+fn relays_whose_date_has_gone_back_open_no_closed_books() {
+    let scenario = scenario(set_relays_clocks(2 * DAY + 8 * HOUR, -2.0 * DAY as f64));
+    let tasks = [(2 * DAY, Task::Audit), (2 * DAY + 10 * HOUR, Task::Audit)];
+    let simulation = play(&scenario, &tasks, 3 * DAY);
+    let periods =
+        harrow_steward::desk::PERIODS.sorted(simulation.disk(scenario.handset_of(STEWARD))).unwrap();
+    let dates = Vec::from_iter(periods.map(|it| it.unwrap().1.as_of.as_secs()));
+    assert!(dates.is_sorted() && dates.last() >= Some(&(2 * DAY)), "{dates:?}");
+}
+
+#[test]
 fn a_kept_audit_opens_after_an_admission_that_it_lists_was_taken_back() {
     let scenario = scenario([]);
     let (charter, mut audit, mut disk) = (&scenario.charter, audit_at(&scenario, 100), Disk::new());

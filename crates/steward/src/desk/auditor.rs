@@ -12,7 +12,7 @@ use alloc::format;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_base::{Duration, Time};
+use harrow_base::{Duration, Readings, Time};
 use harrow_charter::{Charter, MemberId, QUORUM, RelayId, SEATS, WardId};
 use harrow_ledger::papers::{
     Bypass, Certificate, Checkpoint, ClosedBooks, Cut, Download, Order, Record, RecordKey, Reference, Seat,
@@ -212,18 +212,26 @@ impl Auditor {
                 if last.is_none_or(|audit| audit.is_complete) { audits::GAP } else { audits::RETRY_GAP };
             let is_due = last_s.abs_diff(turn.date().as_secs()) >= gap.as_secs();
             let is_quiet = is_idle(turn) && !turn.carrier.is_in_crowd() && !turn.carrier.are_texts_jammed();
-            if is_due && is_quiet && is_in_office && self.visits.is_empty() && turn.carrier.knows_date() {
+            if is_due && is_quiet && is_in_office && self.visits.is_empty() && self.can_date(turn) {
                 self.begin(turn, false);
             }
         }
+    }
+
+    /// An audit that is dated before the last one opens the books again as far back, so that takes a date that is borne out.
+    /// One that is dated ahead is put right by the next, and so a desk whose clock is wrong goes on collecting certificates.
+    fn can_date(&self, turn: &Turn) -> bool {
+        let readings = Readings { by_clock: turn.now, by_relays: turn.date() };
+        let is_in_order =
+            self.archive.last.as_ref().is_none_or(|it| it.as_of <= readings.by_relays + Stamp::UNIT);
+        turn.carrier.knows_date() && (is_in_order || readings.borne_out().is_some())
     }
 
     fn begin(&mut self, turn: &Turn, is_requested: bool) {
         self.moment = Some(Stamp::at(turn.date() + Stamp::UNIT));
         self.had_left =
             turn.charter.accounts().map(|it| it.0).filter(|&it| turn.charter.has_left(it)).collect();
-        (self.second_pass, self.is_requested, self.is_dated) =
-            (None, is_requested, turn.carrier.knows_date());
+        (self.second_pass, self.is_requested, self.is_dated) = (None, is_requested, self.can_date(turn));
         self.begin_pass(turn.charter, turn.now + Stamp::UNIT + SETTLING);
     }
 
@@ -257,7 +265,7 @@ impl Auditor {
         asker: &mut Asker,
         is_silent: impl Fn(RelayId) -> bool,
     ) -> Vec<RelayId> {
-        if !self.visits.is_empty() && !self.is_dated && turn.carrier.knows_date() {
+        if !self.visits.is_empty() && !self.is_dated && self.can_date(turn) {
             self.begin(turn, self.is_requested);
         }
         let due: Vec<_> = self.visits.extract_if(.., |_, visit| visit.due <= turn.now).collect();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use aide::axum::ApiRouter;
 use aide::axum::routing::post;
 use axum::Json;
+use harrow_base::Readings;
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Change, Closure, Slip};
 use harrow_steward::desk::TaskError;
@@ -61,8 +62,10 @@ async fn read(steward: Steward, form: Form<Offer>) -> Reply<Terms> {
 
 async fn close(steward: Steward, form: Form<Offer>) -> Reply<forms::Entry> {
     let closure = slip("slip", &form?.slip)?;
-    let date = steward.ask_handset(None, |_, turn| turn.node.known_date(turn.now)).await?;
-    let date_s =
-        date.and_then(|it| it.as_secs().try_into().ok()).ok_or_else(|| problem(TaskError::NoDate))?;
+    let (by_clock, by_relays) =
+        steward.ask_handset(None, |_, turn| (turn.now, turn.node.known_date(turn.now))).await?;
+    let readings = Readings { by_clock, by_relays: by_relays.ok_or_else(|| problem(TaskError::NoDate))? };
+    let date_s = readings.borne_out().and_then(|it| it.time().as_secs().try_into().ok());
+    let date_s = date_s.ok_or_else(|| problem(TaskError::DatesDiffer))?;
     steward.amend(Change::Close { closure, date_s }).await
 }

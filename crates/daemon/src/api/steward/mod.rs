@@ -287,6 +287,7 @@ fn problem(error: TaskError) -> Problem {
         | TaskError::PeerRefilling(_)
         | TaskError::NoticeWaiting
         | TaskError::NoDate
+        | TaskError::DatesDiffer
         | TaskError::Fall(_)
         | TaskError::Closure(_)
         | TaskError::NotAtZero => (StatusCode::CONFLICT, ""),
