@@ -1,6 +1,6 @@
 # 928. A spare stayed locked to a guest with a new key
 
-**State:** fixed.
+**State:** fixed in part.
 
 **Found by** a model, testing the clients.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Left.** The spare learns of the new key only when it hears of the amendment, which took the tester one to three hours of the radios' time.
+**Left.** Until the words are entered again the payment stays pending, and *Cancel* does not end it. The spare learns of the new key only when it hears of the amendment, which took the tester one to three hours of the radios' time.

@@ -173,7 +173,7 @@ test("a refunded payment that a blank till recovers pays no new sale, and is not
   await expect(bruno.getByText("4.50 was refunded from another handset")).toBeVisible();
   await expect(bruno.getByRole("link", { name: "Refund" })).toHaveCount(0);
   await inspect(bruno, "receipt-recovered");
-  await expect(valley.cli("Bruno", ["refund", "Ada", seq], { HARROW_PIN: "1111" })).rejects.toThrow("may have been this refund");
+  await expect(valley.cli("Bruno", ["refund", "Ada", seq], { HARROW_PIN: "1111" })).rejects.toThrow("4.50 of that payment was refunded from another handset");
   await expect.poll(() => valley.cli("Bruno", ["balance"], { HARROW_PIN: "1111" })).toContain("Bruno: 0.00");
 });
 
