@@ -21,7 +21,7 @@ test("a member hands in the steward's upgrade file, and no other, and reads what
 
   // The installer's part.
   const { folder } = await valley.handset("Ada");
-  expect(readFileSync(`${folder}/upgrade.deb`)).toEqual(readFileSync(plain));
+  expect(readFileSync(`${folder}/upgrade.deb`, "latin1").split("_countersigned")[0]).toEqual(readFileSync(plain, "latin1"));
   writeFileSync(`${folder}/upgrade-outcome`, "Version 9 was installed.");
   rmSync(`${folder}/upgrade.deb`);
   await expect(ada.getByText("Version 9 was installed.")).toBeVisible();
@@ -45,11 +45,12 @@ async function release(valley, info) {
 }
 
 test("a handset that hears no relay asks its member who the steward is", async ({ valley }, info) => {
+  const signed = await release(valley, info);
   const { nodes } = (await call(valley.link, "/v1/valley")).body;
   const relays = nodes.filter(({ folder }) => readFileSync(`${folder}/settings.toml`, "utf8").includes("[relay]"));
   for (const { name } of relays) await valley.mischief({ do: "kill", node: name });
   const ada = await valley.open("Ada", "upgrade");
-  await ada.getByLabel("Upgrade file").setInputFiles(await release(valley, info));
+  await ada.getByLabel("Upgrade file").setInputFiles(signed);
   await press(ada, "Install it");
   await expect(problem(ada)).toContainText("have not confirmed who the steward is");
   await ada.getByLabel("The steward who gave you this file").fill("Sam");

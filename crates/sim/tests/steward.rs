@@ -24,6 +24,8 @@ mod office;
 mod posers;
 #[path = "steward/reach.rs"]
 mod reach;
+#[path = "steward/releases.rs"]
+mod releases;
 #[path = "steward/repair.rs"]
 mod repair;
 #[path = "steward/roll_call.rs"]

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::keys::Secret;
-use harrow_charter::stewardship::Steward;
+use harrow_charter::stewardship::{COUNTERSIGNING_WARD, Steward};
 use harrow_charter::{Address, Charter, Parcel, RelayId, SEATS, Urgency};
 use harrow_ledger::papers::{Wire, page_of};
 use harrow_ledger::witness::{LOG_END, Position, Serial, WitnessCore, position};
@@ -106,9 +106,11 @@ impl Answerer {
         witnesses: &mut [Witness],
         condition: (Load, impl FnOnce() -> Symptoms),
     ) -> Option<Charter> {
-        if let Question::Holds(holds) = question {
-            // A deputy can change nothing before taking over.
+        if matches!(question, Question::Holds(_) | Question::Countersign(_)) {
+            // A deputy can do neither before taking over.
             turn.charter.steward().filter(|&it| it == steward)?;
+        }
+        if let Question::Holds(holds) = question {
             let serial = Serial { session: serial >> SERIAL_COUNT_BITS, count: serial };
             for witness in witnesses.iter_mut() {
                 holds.iter().for_each(|&hold| witness.hold(turn, hold, serial));
@@ -122,6 +124,7 @@ impl Answerer {
             Question::Promise { .. } | Question::Accept(_) | Question::Curbs(_) | Question::Holds(_) => {
                 Urgency::Payment
             }
+            Question::Countersign(_) => Urgency::Payment,
             Question::Report => Urgency::Text,
             _ => if_idle(turn),
         };
@@ -168,6 +171,11 @@ impl Answerer {
             Question::Promise { ballot, edition } => Answer::Vote(self.seat.promise(turn, ballot, edition)),
             Question::Accept(ref proposal) => Answer::Vote(self.seat.accept(turn, proposal)),
             Question::Holds(_) => Answer::Held,
+            Question::Countersign(release) => {
+                // A relay that was wiped has forgotten the handovers, and wakes only once it has its peers' edition.
+                witness_of(COUNTERSIGNING_WARD).filter(|it| it.is_awake())?;
+                Answer::Countersignature(release.countersign(&self.secret, charter)?)
+            }
             Question::Books { ward, from, until, ref held } => {
                 Answer::Books(page(charter, witness_of(ward)?, from, until, held.as_deref())?)
             }

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use harrow_base::radio::Purpose;
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::signature::Signature;
-use harrow_charter::stewardship::Amendment;
+use harrow_charter::stewardship::{Amendment, Release};
 use harrow_charter::{
     Address, Charter, Class, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId,
 };
@@ -181,6 +181,7 @@ pub enum Question {
     Accept(Proposal<Run>),
     /// To hold these accounts' payments, until their curbs are decided.
     Holds(Vec<Hold>),
+    Countersign(Release),
 }
 
 impl Question {
@@ -197,6 +198,7 @@ pub enum Answer {
     Position { member: MemberId, since: u32, ward: WardId, position: NetPosition },
     Vote(Vote),
     Held,
+    Countersignature(Signature),
 }
 
 impl Answer {

@@ -108,3 +108,13 @@ pub(crate) mod holds {
     /// An answer to a question before the last so many is dropped.
     pub const OPEN_MAX: usize = 8;
 }
+
+/// How the desk has a package countersigned.
+pub(crate) mod countersigning {
+    use harrow_base::Duration;
+
+    /// A question and its answer cross an idle valley well within this.
+    pub const GAP: Duration = Duration::from_secs(60);
+    /// A silent relay is asked so many times, which the steward waits for.
+    pub const ASKINGS: u32 = 4;
+}

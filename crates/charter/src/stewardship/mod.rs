@@ -6,6 +6,7 @@
 mod amendment;
 pub(crate) mod cards;
 mod closure;
+mod countersigning;
 mod curb;
 mod growth;
 mod leaving;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 pub use self::amendment::{Amendment, AmendmentError, Change, Move, NAME_BYTES_MAX, is_fit_name};
 use self::cards::{Fingerprint, Words};
 pub use self::closure::Closure;
+pub use self::countersigning::{COUNTERSIGNING_WARD, Countersignatures, Release};
 pub use self::curb::Curb;
 pub use self::growth::{HOUSEHOLD_MAX, NewRelay};
 pub use self::leaving::Membership;

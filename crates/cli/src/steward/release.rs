@@ -1,7 +1,6 @@
 use std::fs;
 use std::path::PathBuf;
 
-use harrow_daemon::pins::Pins;
 use harrow_daemon::{FileError, Folder, read_charter, release, write_charter};
 
 use crate::member::handset::Handset;
@@ -11,6 +10,7 @@ use crate::saving::save;
 /// Sign a handset's package, so that members can install it from their phones
 ///
 /// It will run with every right on their handsets, so sign only a package that you built, or trust as much.
+/// The relays of the first ward countersign it over the radio, so the handset must be running.
 #[derive(clap::Args)]
 pub struct Args {
     /// The harrow-handset package, for the handsets' processor
@@ -28,19 +28,27 @@ pub struct Args {
 
 pub fn run(Args { package, handset, out, member }: Args) -> anyhow::Result<()> {
     let bytes = fs::read(&package).reading(&package, "name the package that scripts/package made")?;
-    if !Pins::load(&Folder::at(&handset))?.is_empty() {
-        // The running handset counts wrong PINs, and knows whose opens the desk.
-        let mut desk = Handset::at(handset.clone(), false);
-        desk.member = member;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(desk.visit(async |visit| visit.download("/v1/succession").await))?;
+    let (hash, (key, charter)) = (release::hash(&bytes)?, release::key_in(&Folder::at(&handset))?);
+    let mut desk = Handset::at(handset, false);
+    desk.member = member;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (countersignatures, missing) = runtime.block_on(desk.visit(async |visit| {
+        output::report("asking the relays to countersign, which takes some minutes if one is off\n");
+        release::countersign(visit, hash).await
+    }))?;
+    let file = release::sign(&bytes, &countersignatures, &key, &charter);
+    save(&out, &file, "an upgrade file", release::is_release)?;
+    if !missing.is_empty() {
+        output::report(&format!(
+            "{} did not countersign; if a handset refuses the file, sign it again once all seven answer\n",
+            missing.join(" and ")
+        ));
     }
-    save(&out, &release::sign_on(&Folder::at(handset), &bytes)?, "an upgrade file", release::is_release)?;
     output::report(&format!("signed; members install {} under More, Upgrade\n", out.display()));
     Ok(())
 }
 
-/// Check, for the installer, that the steward has signed the package that a handset has taken
+/// Check, for the installer, that the steward and the relays have signed the package that a handset has taken
 #[derive(clap::Args)]
 pub struct Check {
     /// The handset's folder
@@ -54,11 +62,11 @@ pub struct Check {
 pub fn check(Check { handset, trusted, package }: Check) -> anyhow::Result<()> {
     let folder = Folder::at(handset);
     match package {
-        Some(path) => release::check(
-            &folder,
-            &fs::read(&path).reading(&path, "check its name")?,
-            read_charter(&trusted)?,
-        ),
+        Some(path) => {
+            let package = fs::read(&path).reading(&path, "check its name")?;
+            let later = release::check(&folder, &package, read_charter(&trusted)?)?;
+            later.map_or(Ok(()), |charter| write_charter(&trusted, &charter))
+        }
         None if trusted.exists() => Ok(()),
         None => write_charter(&trusted, &folder.charter()?),
     }

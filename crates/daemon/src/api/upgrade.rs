@@ -76,7 +76,7 @@ async fn is_charter_current(caller: &Caller) -> Result<Option<bool>, Problem> {
     Ok((is_behind == Some(true)).then_some(false))
 }
 
-/// The handset may have missed a handover, and a retired key must not give root. One whose relays were upgraded first
+/// The handset may have missed a handover, and the file may have been countersigned before it. One whose relays were upgraded first
 /// cannot ask them, so it asks its member who the steward is.
 async fn confirm_steward(caller: &Caller, named: Option<&str>) -> Result<(), Problem> {
     let is_current = is_charter_current(caller).await?;

@@ -2,21 +2,69 @@
 
 use std::fs;
 
-use harrow_charter::keys::Secret;
+use harrow_charter::Charter;
+use harrow_charter::keys::{Card, Secret};
 use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::{Amendment, COUNTERSIGNING_WARD, Change, Countersignatures, Release};
 use harrow_daemon::release::{self, ReleaseError};
-use harrow_daemon::{ClientError, run_handset};
+use harrow_daemon::{ClientError, Folder, run_handset};
 use serde_json::Value;
+use tempfile::TempDir;
 
 use crate::support::{AMENDMENTS, folder, get, handover, start, steward, unpack, with_steward};
 
 const PACKAGE: &[u8] = b"!<arch>\ndebian-binary and the rest";
 
+/// The founding keys of the countersigning ward, by seat.
+fn seats(valley: &TempDir) -> Vec<Secret> {
+    let (charter, nodes) = (folder(valley, "payer").charter().unwrap(), valley.path().join("nodes"));
+    let keys =
+        Vec::from_iter(fs::read_dir(nodes).unwrap().map(|it| Folder::at(it.unwrap().path()).keys().unwrap()));
+    let secret_of = |relay| {
+        let mut secrets = keys.iter().flat_map(|it| it.secrets()).map(|(_, secret)| secret);
+        secrets.find(|it| it.enrol().key == charter.relay(relay).key).unwrap()
+    };
+    charter.ward(COUNTERSIGNING_WARD).seats.map(secret_of).into()
+}
+
+/// The file that this steward makes, once the first so many `seats` have countersigned under this charter.
+fn file(package: &[u8], seats: &[Secret], steward: &Secret, charter: &Charter) -> Vec<u8> {
+    let asked = Release::of(release::hash(package).unwrap(), charter);
+    let mut all = Countersignatures::none(asked.edition, charter).unwrap();
+    for (seat, key) in seats.iter().enumerate() {
+        all.add(seat, asked.countersign(key, charter).unwrap(), &asked.package, charter, &Pairings);
+    }
+    release::sign(package, &all, steward, charter)
+}
+
+/// What the installer makes of a file that a node with this charter has left for it.
+fn install(
+    valley: &TempDir,
+    file: &[u8],
+    nodes: &Charter,
+    trusted: &Charter,
+) -> anyhow::Result<Option<Charter>> {
+    let node = folder(valley, "payee");
+    fs::write(node.path().join("upgrade.proof"), [&file[15..63], &nodes.to_file()].concat()).unwrap();
+    release::check(&node, &file[63..], trusted.clone())
+}
+
+/// The steward puts new keys in these seats.
+fn reseat(charter: &mut Charter, keys: &mut [Secret], seats: std::ops::Range<usize>) {
+    for seat in seats {
+        keys[seat] = Secret::from_seed(&[50 + seat as u8; 32]);
+        let (relay, card) = (charter.ward(COUNTERSIGNING_WARD).seats[seat], Card::of(&keys[seat]));
+        let replacement = Amendment::sign(Change::Replace { relay, card }, &steward(), charter);
+        *charter = charter.amended(&replacement, &Pairings).unwrap();
+    }
+}
+
 #[test]
 fn a_release_opens_only_whole_in_its_own_exchange_and_under_its_own_steward() {
-    let charter = with_steward(&unpack("12"));
-    let file = release::sign(PACKAGE, &steward(), &charter).unwrap();
-    assert_eq!(release::open(&file, &charter), Ok(PACKAGE));
+    let valley = unpack("12");
+    let charter = with_steward(&valley);
+    let file = file(PACKAGE, &seats(&valley), &steward(), &charter);
+    assert!(release::open(&file, &charter).unwrap().starts_with(PACKAGE));
     for place in 0..file.len() {
         let mut altered = file.clone();
         altered[place] ^= 1;
@@ -29,7 +77,7 @@ fn a_release_opens_only_whole_in_its_own_exchange_and_under_its_own_steward() {
     for other in [elsewhere, charter.amended(&handover(&charter), &Pairings).unwrap()] {
         assert_eq!(release::open(&file, &other), Err(ReleaseError::NotSigned));
     }
-    assert_eq!(release::sign(b"a photograph", &steward(), &charter), Err(ReleaseError::NotAPackage));
+    assert_eq!(release::hash(b"a photograph"), Err(ReleaseError::NotAPackage));
 }
 
 #[tokio::test]
@@ -40,7 +88,7 @@ async fn only_the_stewards_package_is_left_for_the_installer_and_one_at_a_time()
     let waiting = client.0.path().join("upgrade.deb");
     let status = async |package: &[u8], signer: &Secret| match client
         .visit()
-        .upload::<Value>("/v1/upgrade?steward=Ada", release::sign(package, signer, &charter).unwrap())
+        .upload::<Value>("/v1/upgrade?steward=Ada", file(package, &seats(&valley), signer, &charter))
         .await
     {
         Ok(_) => 200,
@@ -53,9 +101,11 @@ async fn only_the_stewards_package_is_left_for_the_installer_and_one_at_a_time()
     for (package, expected) in [(&*large, 200), (&*large, 200), (PACKAGE, 409)] {
         assert_eq!(status(package, &steward()).await, expected);
     }
-    assert!(fs::read(&waiting).unwrap() == large);
-    release::check(&client.0, &large, charter.clone()).unwrap();
-    assert!(release::check(&client.0, PACKAGE, charter.clone()).is_err());
+    let left = fs::read(&waiting).unwrap();
+    assert!(left.starts_with(&large));
+    release::check(&client.0, &left, charter.clone()).unwrap();
+    let other = file(PACKAGE, &seats(&valley), &steward(), &charter);
+    assert!(release::check(&client.0, &other[63..], charter.clone()).is_err());
     assert_eq!(get(&client, "/v1/upgrade").await["waiting"], true);
 }
 
@@ -69,17 +119,17 @@ fn a_release_is_signed_with_the_key_that_is_in_office_or_not_at_all() {
     let sign_with = |keys: &[u8]| {
         let lines = Vec::from_iter(keys.iter().map(|&key| hex::encode([key; 32])));
         fs::write(desk.path().join("steward.key"), lines.join("\n")).unwrap();
-        release::sign_on(&desk, PACKAGE)
+        release::key_in(&desk).map(|(key, charter)| file(PACKAGE, &seats(&valley), &key, &charter))
     };
     let today = charter.amended(&handover(&charter), &Pairings).unwrap();
-    assert_eq!(release::open(&sign_with(&[100, 101, 102]).unwrap(), &today), Ok(PACKAGE));
+    assert!(release::open(&sign_with(&[100, 101, 102]).unwrap(), &today).is_ok());
     assert!(sign_with(&[100, 102]).is_err());
 }
 
 #[test]
 fn the_installer_follows_a_handover_but_takes_no_steward_on_the_nodes_word() {
     let valley = unpack("12");
-    let (trusted, node) = (with_steward(&valley), folder(&valley, "payee"));
+    let trusted = with_steward(&valley);
     let (heir, mut forged) =
         (Secret::from_seed(&[101; 32]), folder(&unpack("12"), "payee").charter().unwrap());
     let handset = harrow_charter::HandsetId(0);
@@ -87,9 +137,46 @@ fn the_installer_follows_a_handover_but_takes_no_steward_on_the_nodes_word() {
     for (charter, is_taken) in
         [(trusted.amended(&handover(&trusted), &Pairings).unwrap(), true), (forged, false)]
     {
-        let file = release::sign(PACKAGE, &heir, &charter).unwrap();
-        fs::write(node.path().join("upgrade.proof"), [&file[15..63], &charter.to_file()].concat()).unwrap();
-        assert_eq!(release::check(&node, PACKAGE, trusted.clone()).is_ok(), is_taken);
+        let file = file(PACKAGE, &seats(&valley), &heir, &charter);
+        assert_eq!(install(&valley, &file, &charter, &trusted).is_ok(), is_taken);
+    }
+}
+
+/// Two relays lie, and two have missed the handover as the handset has.
+#[tokio::test]
+async fn a_retired_key_installs_nothing_though_the_member_vouches_for_it() {
+    let valley = unpack("12");
+    let (charter, client) = (with_steward(&valley), start(folder(&valley, "payee"), run_handset).await);
+    let [four, five] = [4, 5].map(|count| file(PACKAGE, &seats(&valley)[..count], &steward(), &charter));
+    let answer = client.visit().upload::<Value>("/v1/upgrade?steward=Ada", four.clone()).await;
+    assert!(matches!(answer, Err(ClientError::Refused { status: 422, .. })), "{answer:?}");
+    assert!(!client.0.path().join("upgrade.deb").exists());
+    assert_eq!([four, five].map(|it| install(&valley, &it, &charter, &charter).is_ok()), [false, true]);
+}
+
+#[test]
+fn a_retired_key_installs_nothing_by_first_giving_the_handset_relays_of_its_own() {
+    let valley = unpack("12");
+    let (trusted, mut keys) = (with_steward(&valley), seats(&valley));
+    let mut misled = trusted.clone();
+    reseat(&mut misled, &mut keys, 0..5);
+    let error = install(&valley, &file(PACKAGE, &keys, &steward(), &misled), &misled, &trusted).unwrap_err();
+    assert_eq!(error.downcast_ref(), Some(&ReleaseError::NotCountersigned));
+}
+
+#[test]
+fn each_upgrade_teaches_the_installer_the_replacements_that_the_relays_vouch_for_and_no_others() {
+    let valley = unpack("12");
+    let (founding, mut keys) = (with_steward(&valley), seats(&valley));
+    let (mut charter, mut trusted) = (founding.clone(), founding.clone());
+    for seats in [0..2, 2..4, 4..6] {
+        let mut misled = charter.clone();
+        reseat(&mut misled, &mut keys.clone(), seats.start + 1..seats.end + 1);
+        reseat(&mut charter, &mut keys, seats);
+        let file = file(PACKAGE, &keys, &steward(), &charter);
+        assert!(install(&valley, &file, &misled, &trusted).unwrap().is_none());
+        trusted = install(&valley, &file, &charter, &trusted).unwrap().unwrap();
+        assert_eq!(trusted.amendments(), charter.amendments());
     }
 }
 
@@ -97,7 +184,7 @@ fn the_installer_follows_a_handover_but_takes_no_steward_on_the_nodes_word() {
 #[tokio::test]
 async fn a_handset_that_missed_a_handover_takes_no_package_from_the_retired_key() {
     let valley = unpack("12");
-    let file = release::sign(PACKAGE, &steward(), &with_steward(&valley)).unwrap();
+    let file = file(PACKAGE, &seats(&valley), &steward(), &with_steward(&valley));
     let client = start(folder(&valley, "payee"), run_handset).await;
     for path in ["/v1/upgrade", "/v1/upgrade?steward=Bruno"] {
         let answer = client.visit().upload::<Value>(path, file.clone()).await;

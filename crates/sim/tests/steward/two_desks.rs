@@ -50,6 +50,21 @@ fn a_second_desk_finishes_the_first_ones_run_and_says_that_it_has_dropped_its_ow
 }
 
 #[test]
+fn a_desk_whose_queue_a_takeover_drops_says_so_in_place_of_any_other_answer() {
+    let scenario = scenario([]);
+    let mut wires = Wires::new(&scenario);
+    let key = name_deputy(&mut wires);
+    let (away, deputy) = (&mut wires.start(Start::Founding), &mut wires.start_as(BEN, key, Start::Restart));
+    assert!(!wires.decides(away, freeze(MemberId(2)), &[]) && wires.give(deputy, Task::TakeOver));
+    wires.connect(deputy, &seats(&scenario));
+    let (refusal, _) = turn(&mut wires.dice, wires.now_s, &deputy.charter, |turn| {
+        away.desk.handle_amendment(turn, &away.reader);
+        away.desk.handle_task(turn, &mut away.reader, Task::AskForReports)
+    });
+    assert_eq!(refusal, Err(harrow_steward::desk::TaskError::TakenOver(2, 2)));
+}
+
+#[test]
 fn of_two_desks_on_either_side_of_a_cut_only_one_with_five_seats_decides() {
     let scenario = scenario([]);
     for cut in 0..=7 {

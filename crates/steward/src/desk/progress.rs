@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_charter::stewardship::{Amendment, Change, Membership, NewRelay};
+use harrow_charter::stewardship::{Amendment, COUNTERSIGNING_WARD, Change, Membership, NewRelay};
 use harrow_charter::{Charter, QUORUM, RelayId, SEATS, WardId};
 use harrow_ledger::halting::AGREEING_MIN;
 
@@ -124,7 +124,9 @@ pub(super) fn wards_concerned(change: &Change, charter: &Charter) -> Vec<WardId>
         Change::Close { ref closure, .. } => closure.postings().map(|it| charter.member(it.0).ward).into(),
         Change::Relocate { handset, .. } => [charter.member(charter.handset(handset).members[0]).ward].into(),
         Change::MakeRoom { ward, .. } => [ward].into(),
-        Change::AddRelay(_) | Change::HandOver(_) | Change::Deputy(_) | Change::Lapse => {
+        // Until those relays hold it, they would countersign software for the retired key.
+        Change::HandOver(_) => deciding_ward(charter).into_iter().chain([COUNTERSIGNING_WARD]).collect(),
+        Change::AddRelay(_) | Change::Deputy(_) | Change::Lapse => {
             deciding_ward(charter).into_iter().collect()
         }
         Change::Move(ref it) => [charter.member(it.member).ward].into(),

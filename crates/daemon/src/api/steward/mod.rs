@@ -3,6 +3,7 @@
 mod admitting;
 pub mod books;
 pub mod closing;
+pub mod countersigning;
 pub mod dues;
 pub mod forms;
 pub mod growth;
@@ -76,6 +77,7 @@ pub fn routes() -> ApiRouter<Arc<Household>> {
         .merge(super::names::routes())
         .merge(books::routes())
         .merge(closing::routes())
+        .merge(countersigning::routes())
         .merge(records::routes())
         .merge(succession::routes())
         .merge(growth::routes())
@@ -206,10 +208,10 @@ impl Steward {
         look: impl FnOnce(&Desk, &Turn<Handset>) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let ask = move |turn: Turn<Handset>| {
-            turn.node
-                .desk()
-                .filter(|desk| task.is_some() || desk.is_in_office())
-                .ok_or(TaskError::NotTheSteward)?;
+            let desk = turn.node.desk().ok_or(TaskError::NotTheSteward)?;
+            if task.is_none() && !desk.is_in_office() {
+                return Err(desk.why_closed());
+            }
             task.map(|task| turn.node.handle_task(turn.now, task)).transpose()?;
             Ok(look(turn.node.desk().ok_or(TaskError::NotTheSteward)?, &turn))
         };
@@ -279,7 +281,9 @@ impl Steward {
 
 fn problem(error: TaskError) -> Problem {
     let (status, field) = match error {
-        TaskError::NotTheSteward | TaskError::NotTheDeputy => (StatusCode::FORBIDDEN, ""),
+        TaskError::NotTheSteward | TaskError::TakenOver(..) | TaskError::NotTheDeputy => {
+            (StatusCode::FORBIDDEN, "")
+        }
         TaskError::CatchingUp
         | TaskError::Missing(..)
         | TaskError::StillAsking
