@@ -1,6 +1,5 @@
 //! Restarts of nodes that keep a mark beside their clocks, and of the same nodes without.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use harrow_base::disk::{Disk, Table};
@@ -26,6 +25,7 @@ const HAMLET: Recipe =
     Recipe { relays: 7, handsets: 3, members: 3, payments: 0, texts: 0, faults: 0, ..Recipe::HAMLET };
 const MINUTE: f64 = 60.0;
 const HOUR: f64 = 3600.0;
+/// As 0.6.0 wrote it.
 const LOG: Table<(), (Reservation, Option<Time>)> = run_table(RunTable::Airtime);
 
 const OFF: fn(String) -> Verb = |node| Verb::Off { node };
@@ -134,27 +134,6 @@ fn a_relay_that_was_still_waking_goes_on_waking() {
     assert_eq!(story.wait(true), None);
 }
 
-/// The relays whose airtime logs have borne a date, by which an outage would be measured.
-#[derive(Default)]
-struct Dated(BTreeSet<NodeId>);
-
-impl Watcher for Dated {
-    fn watch(&mut self, _: Time, node: Option<NodeId>, happening: Happening) {
-        let Happening::Saved(writes) = happening else { return };
-        let mut rows = writes.0.iter().filter_map(|(key, value)| LOG.read(key, value.as_ref()?).unwrap());
-        self.0.extend(node.filter(|it| it.index() < 7 && rows.any(|(_, (_, date))| date.is_some())));
-    }
-}
-
-/// The others take their date from it, so if its clock were set they would seem to bear out an hour that never passed.
-#[test]
-fn the_most_senior_relay_earns_no_airtime_for_an_outage() {
-    let scenario = Scenario::found(&Recipe { payments: 30, ..HAMLET }.draw(1)).unwrap();
-    let mut dated = Dated::default();
-    Simulation::new(&scenario, Mischief::none_with_marks(&scenario), &mut dated).finish();
-    assert_eq!(dated.0.len(), 6);
-}
-
 /// What a handset that was dry may send once it has resumed and heard a beacon. Its last reservation is so many seconds
 /// old by its own clock, and so many by the date that was saved with it.
 fn airtime_after_outage(by_clock: u64, by_date: u64) -> Duration {
@@ -183,16 +162,16 @@ fn airtime_after_outage(by_clock: u64, by_date: u64) -> Duration {
     let mut handset = Handset::new(boot, scenario.owner(node).unwrap()).unwrap();
     handset.handle_frame(now, Heard { bytes: &beacon.bytes, tuning: beacon.tuning, snr_db: 10.0 });
     while handset.poll_output(now).is_some() {}
-    assert!(handset.mesh().independent_date(now).is_some());
+    assert!(handset.mesh().has_time());
     handset.mesh().reserve(now)
 }
 
-/// A recording can give a handset an old date, so the date alone is no proof that time has passed.
+/// The handset cannot tell this from an outage of no length, with a wrong clock and a recording that bears it out.
 #[test]
-fn an_outage_earns_airtime_only_if_the_clock_and_the_date_agree_on_it() {
-    assert!(airtime_after_outage(3000, 3002) > Duration::from_secs(10));
-    assert_eq!(airtime_after_outage(80_000, 350), Duration::ZERO);
-    assert_eq!(airtime_after_outage(350, 80_000), Duration::ZERO);
+fn an_outage_earns_no_airtime_though_the_clock_and_the_date_agree_on_it() {
+    for (by_clock, by_date) in [(3000, 3002), (80_000, 350), (350, 80_000)] {
+        assert_eq!(airtime_after_outage(by_clock, by_date), Duration::ZERO);
+    }
 }
 
 /// A handset loses the date, takes an old one, and then has its clock put right.
@@ -214,11 +193,11 @@ struct Richest(u64);
 impl Watcher for Richest {
     fn watch(&mut self, _: Time, node: Option<NodeId>, happening: Happening) {
         type Fields = (Time, u64, u64);
-        const FIELDS: Table<(), (Fields, Option<Time>)> = run_table(RunTable::Airtime);
+        const FIELDS: Table<(), Fields> = run_table(RunTable::Airtime);
         let Happening::Saved(writes) = happening else { return };
         let rows = writes.0.iter().filter_map(|(key, value)| FIELDS.read(key, value.as_ref()?).unwrap());
         let relays = rows.filter(|_| node.is_some_and(|it| it.index() < 7));
-        self.0 = relays.map(|(_, ((_, headroom_us, _), _))| headroom_us).fold(self.0, u64::max);
+        self.0 = relays.map(|(_, (_, headroom_us, _))| headroom_us).fold(self.0, u64::max);
     }
 }
 

@@ -117,20 +117,6 @@ impl Clock {
         self.votes.iter().any(|vote| self.agrees(vote))
     }
 
-    /// Whether one does that does not follow this node's clock, as a relay's juniors do.
-    pub fn is_confirmed_from_above(&self, seniority: &Seniority) -> bool {
-        let is_above =
-            |vote: &Vote| self.relay.is_none_or(|this| seniority.rank(vote.relay) < seniority.rank(this));
-        self.votes.iter().any(|vote| self.agrees(vote) && is_above(vote))
-    }
-
-    /// Whether most relays that it hears have this date, with no answers still to come. A relay needs two, since a liar
-    /// may be the only one in reach of its first question. Many a handset hears only one.
-    pub fn is_settled(&self) -> bool {
-        let agreeing = self.counted().filter(|vote| self.agrees(vote)).count();
-        !self.is_weighing && 2 * agreeing > self.counted().count() && (agreeing > 1 || self.relay.is_none())
-    }
-
     fn agrees(&self, vote: &Vote) -> bool {
         (vote.lead_ms - self.lead_ms).abs() < AGREEMENT_MS
     }

@@ -22,8 +22,8 @@ enum Step {
     Rest(u64),
     /// The clock comes back this far from right.
     Restart(u64),
-    /// It is off for so many seconds, and then its disk is proven current. It may learn how long that was.
-    Resume(u64, bool),
+    /// It is off for so many seconds, and then its disk is proven current.
+    Resume(u64),
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -37,7 +37,7 @@ fn step() -> impl Strategy<Value = Step> {
 
 fn step_or_resume() -> impl Strategy<Value = Step> {
     let outage = prop_oneof![0..10u64, 0..4000u64];
-    prop_oneof![2 => step(), 1 => (outage, any::<bool>()).prop_map(|(seconds, is_dated)| Step::Resume(seconds, is_dated))]
+    prop_oneof![2 => step(), 1 => outage.prop_map(Step::Resume)]
 }
 
 /// When each frame began, by the true clock, and its length.
@@ -71,11 +71,10 @@ fn play(steps: &[Step]) -> Vec<(Time, Duration)> {
                 duty = Duty::new(&BAND, Start::Restart, now + skew);
                 duty.reserve(now + skew, Duration::ZERO);
             }
-            Step::Resume(seconds, is_dated) => {
+            Step::Resume(seconds) => {
                 now += Duration::from_secs(seconds);
                 duty = Duty::new(&BAND, Start::Resume, now + skew);
                 duty.resume(now + skew, saved);
-                duty.note_outage(if is_dated { (now + skew).since(saved.at) } else { Duration::ZERO });
             }
         }
         saved = duty.take_reservation().unwrap_or(saved);
@@ -110,12 +109,12 @@ proptest! {
 /// Each run spends all that it is given, and a crash loses the frames since the last reservation.
 #[test]
 fn nor_if_it_crashes_every_few_frames() {
-    let run = [Step::Send(Duration::from_millis(300), 14), Step::Resume(1, true)];
+    let run = [Step::Send(Duration::from_millis(300), 14), Step::Resume(1)];
     assert!(fullest_hour(&play(&Vec::from_iter(run.into_iter().cycle().take(1200)))) <= BUDGET);
 }
 
 #[test]
-fn a_resumed_radio_has_what_it_had_and_after_an_hour_off_its_whole_burst() {
+fn a_resumed_radio_has_what_it_had_however_long_it_was_off() {
     let in_a_minute = |before: &[Step]| {
         let steps = [before, &[Step::Send(Duration::from_millis(900), 60)]].concat();
         play(&steps).len() - play(before).len()
@@ -123,9 +122,8 @@ fn a_resumed_radio_has_what_it_had_and_after_an_hour_off_its_whole_burst() {
     let (rush, frame) =
         (Step::Send(Duration::from_millis(900), 60), Step::Send(Duration::from_millis(50), 1));
     assert_eq!(in_a_minute(&[frame.clone(), Step::Restart(0)]), 0);
-    assert_eq!(in_a_minute(&[frame, Step::Resume(5, false)]), 15);
-    assert_eq!(in_a_minute(&[rush.clone(), Step::Resume(3700, false)]), 0);
-    assert_eq!(in_a_minute(&[rush, Step::Resume(3700, true)]), 15);
+    assert_eq!(in_a_minute(&[frame, Step::Resume(5)]), 15);
+    assert_eq!(in_a_minute(&[rush, Step::Resume(3700)]), 0);
 }
 
 #[test]
