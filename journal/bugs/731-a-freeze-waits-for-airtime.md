@@ -1,5 +1,5 @@
 # 731. A freeze can wait over five minutes for the desk's airtime
-**State:** open. **Found by** promise W14 of `tests/outside`, once in four plays on an overloaded machine.
+**State:** fixed, in [880](880-a-curb-waits-to-be-decided.md). **Found by** promise W14 of `tests/outside`, once in four plays on an overloaded machine.
 
 ## How it showed
 A faster clock overloads the machine at will. Of the plays of W14's two stories, 0 of 2 broke it at speed 50, 0 of 4 at 300, 3 of 4 at 600, and 2 of 2 at 1,000.

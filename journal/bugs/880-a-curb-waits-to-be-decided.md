@@ -1,0 +1,38 @@
+# 880. A thief pays while a freeze waits to be decided
+**State:** fixed. Found by the swarm (`--steward --cold --marks` 393 and 813274, `--growth --cold --marks` 229), and by promise W14 of `tests/outside`. It is the rest of [731](731-a-freeze-waits-for-airtime.md).
+
+## How it showed
+| seed | keyed in | decided | what was paid |
+|---|--:|--:|---|
+| 393 | a freeze at 2,552 s | 9,040 s | The thief's payment at 10,278 s. The pages of curbs were behind proposals in the desk's radio |
+| 813274 | a lower limit at 2,528 s | 9,697 s | The member's at 9,733 s. The desk was put back to a backup in that second, before any page had arrived |
+| 229 | a leaving at 3,639 s | 9,907 s | A payment from or to the leaver |
+
+## Cause
+No witness heard of a curb until the steward's ward had decided it, and runs are decided one at a time. In a valley that is short of airtime the slowest change of a storm took a median of 31 minutes (50 seeds of `--steward --cold --marks`).
+Even then its page queued behind the desk's proposals, and a dry relay on the way kept its last 0.6 s for answers, which a handset's message is not.
+
+## Fix
+- The desk sends a [hold](../../docs/amendments.md#holds) as the curb is keyed in. The rule is in `ledger/src/witness/holds.rs`: a witness abstains until the log's next word on the member, or for two days of its own running time.
+- Holds and urgent pages of curbs go as `Class::Sync`, which passes all else in the desk's radio and in each relay, and may use a relay's last airtime.
+- What the desk's radio repeats for want of an ack counts against `RoutineBudget`.
+
+A hold names the last amendment on its member, and not its own number, since a desk that is lost with its queue leaves that number to another change. A witness keeps each serial that has renewed a hold, on its disk, since its replay window is forgotten at a restart.
+
+## Tried and dropped
+- **Proposals to one seat at a time,** so that seven copies do not run out of time in the radio. The slowest decision of a storm took a mean of 2,872 s against 2,725 s (`--steward`), and 1,102 s against 1,104 s (`--growth`), over 50 seeds each.
+- **A leaving's hold under the routine budget.** Proposals had spent that, and it reached 4 relays in 229.
+- **A timer for each hold.** Three holds to dry relays took all the desk's airtime. Those that a witness has not answered now go together.
+- **A hold that the desk can lift.** A desk that replaces a lost one knows nothing of the freeze, and would have freed the thief.
+
+## Tests
+`stewards_word::holds` (stories), with three planted bugs. `a_curb_that_cannot_be_decided…`, `a_leaving_that_cannot_be_decided…` and `the_desk_renews_a_hold…` (sim). `a_desk_that_is_short_of_airtime…` was expected to fail, and now plays all three seeds.
+
+## Cost
+Seven questions of about 20 bytes and their answers for each urgent curb, and one to each relay for a leaving that is 15 minutes late. Where airtime is short they delay the decision: COST.
+
+## What is left
+- A hold cannot reach a ward that is cut off, and a desk that has just started takes no freeze until it has heard five seats.
+- Of a sheet of lower limits, most have no hold.
+- If the desk is lost with the curb, the member's payments are pending for two days, or until the steward's next change to that account, and nothing tells them why.
+- A witness that is wiped has no hold until the next renewal, within six hours.
