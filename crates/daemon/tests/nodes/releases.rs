@@ -7,7 +7,7 @@ use harrow_charter::keys::{Card, Secret};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, COUNTERSIGNING_WARD, Change, Countersignatures, Release};
 use harrow_daemon::release::{self, ReleaseError};
-use harrow_daemon::{ClientError, Folder, run_handset};
+use harrow_daemon::{ClientError, run_handset, write_charter};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -16,15 +16,18 @@ use crate::support::{AMENDMENTS, folder, get, handover, start, steward, unpack, 
 const PACKAGE: &[u8] = b"!<arch>\ndebian-binary and the rest";
 
 /// The founding keys of the countersigning ward, by seat.
-fn seats(valley: &TempDir) -> Vec<Secret> {
-    let (charter, nodes) = (folder(valley, "payer").charter().unwrap(), valley.path().join("nodes"));
-    let keys =
-        Vec::from_iter(fs::read_dir(nodes).unwrap().map(|it| Folder::at(it.unwrap().path()).keys().unwrap()));
-    let secret_of = |relay| {
-        let mut secrets = keys.iter().flat_map(|it| it.secrets()).map(|(_, secret)| secret);
-        secrets.find(|it| it.enrol().key == charter.relay(relay).key).unwrap()
-    };
-    charter.ward(COUNTERSIGNING_WARD).seats.map(secret_of).into()
+fn seats() -> Vec<Secret> {
+    (20..27).map(|seed| Secret::from_seed(&[seed; 32])).collect()
+}
+
+/// Gives the valley's charter a steward, and those relays.
+fn with_signers(valley: &TempDir) -> Charter {
+    let mut charter = with_steward(valley);
+    for (relay, key) in charter.ward(COUNTERSIGNING_WARD).seats.into_iter().zip(seats()) {
+        charter.relays.to_mut()[relay.index()].key = key.enrol().key;
+    }
+    write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
+    charter
 }
 
 /// The file that this steward makes, once the first so many `seats` have countersigned under this charter.
@@ -62,8 +65,8 @@ fn reseat(charter: &mut Charter, keys: &mut [Secret], seats: std::ops::Range<usi
 #[test]
 fn a_release_opens_only_whole_in_its_own_exchange_and_under_its_own_steward() {
     let valley = unpack("12");
-    let charter = with_steward(&valley);
-    let file = file(PACKAGE, &seats(&valley), &steward(), &charter);
+    let charter = with_signers(&valley);
+    let file = file(PACKAGE, &seats(), &steward(), &charter);
     assert!(release::open(&file, &charter).unwrap().starts_with(PACKAGE));
     for place in 0..file.len() {
         let mut altered = file.clone();
@@ -83,12 +86,12 @@ fn a_release_opens_only_whole_in_its_own_exchange_and_under_its_own_steward() {
 #[tokio::test]
 async fn only_the_stewards_package_is_left_for_the_installer_and_one_at_a_time() {
     let valley = unpack("12");
-    let charter = with_steward(&valley);
+    let charter = with_signers(&valley);
     let client = start(folder(&valley, "payee"), run_handset).await;
     let waiting = client.0.path().join("upgrade.deb");
     let status = async |package: &[u8], signer: &Secret| match client
         .visit()
-        .upload::<Value>("/v1/upgrade?steward=Ada", file(package, &seats(&valley), signer, &charter))
+        .upload::<Value>("/v1/upgrade?steward=Ada", file(package, &seats(), signer, &charter))
         .await
     {
         Ok(_) => 200,
@@ -104,7 +107,7 @@ async fn only_the_stewards_package_is_left_for_the_installer_and_one_at_a_time()
     let left = fs::read(&waiting).unwrap();
     assert!(left.starts_with(&large));
     release::check(&client.0, &left, charter.clone()).unwrap();
-    let other = file(PACKAGE, &seats(&valley), &steward(), &charter);
+    let other = file(PACKAGE, &seats(), &steward(), &charter);
     assert!(release::check(&client.0, &other[63..], charter.clone()).is_err());
     assert_eq!(get(&client, "/v1/upgrade").await["waiting"], true);
 }
@@ -113,13 +116,13 @@ async fn only_the_stewards_package_is_left_for_the_installer_and_one_at_a_time()
 #[test]
 fn a_release_is_signed_with_the_key_that_is_in_office_or_not_at_all() {
     let valley = unpack("12");
-    let (charter, desk, mut writes) = (with_steward(&valley), folder(&valley, "payee"), Default::default());
+    let (charter, desk, mut writes) = (with_signers(&valley), folder(&valley, "payee"), Default::default());
     AMENDMENTS.put(&mut writes, &1, &handover(&charter));
     harrow_daemon::Store::open(&desk.database()).unwrap().keep(&writes).unwrap();
     let sign_with = |keys: &[u8]| {
         let lines = Vec::from_iter(keys.iter().map(|&key| hex::encode([key; 32])));
         fs::write(desk.path().join("steward.key"), lines.join("\n")).unwrap();
-        release::key_in(&desk).map(|(key, charter)| file(PACKAGE, &seats(&valley), &key, &charter))
+        release::key_in(&desk).map(|(key, charter)| file(PACKAGE, &seats(), &key, &charter))
     };
     let today = charter.amended(&handover(&charter), &Pairings).unwrap();
     assert!(release::open(&sign_with(&[100, 101, 102]).unwrap(), &today).is_ok());
@@ -129,7 +132,7 @@ fn a_release_is_signed_with_the_key_that_is_in_office_or_not_at_all() {
 #[test]
 fn the_installer_follows_a_handover_but_takes_no_steward_on_the_nodes_word() {
     let valley = unpack("12");
-    let trusted = with_steward(&valley);
+    let trusted = with_signers(&valley);
     let (heir, mut forged) =
         (Secret::from_seed(&[101; 32]), folder(&unpack("12"), "payee").charter().unwrap());
     let handset = harrow_charter::HandsetId(0);
@@ -137,7 +140,7 @@ fn the_installer_follows_a_handover_but_takes_no_steward_on_the_nodes_word() {
     for (charter, is_taken) in
         [(trusted.amended(&handover(&trusted), &Pairings).unwrap(), true), (forged, false)]
     {
-        let file = file(PACKAGE, &seats(&valley), &heir, &charter);
+        let file = file(PACKAGE, &seats(), &heir, &charter);
         assert_eq!(install(&valley, &file, &charter, &trusted).is_ok(), is_taken);
     }
 }
@@ -146,8 +149,8 @@ fn the_installer_follows_a_handover_but_takes_no_steward_on_the_nodes_word() {
 #[tokio::test]
 async fn a_retired_key_installs_nothing_though_the_member_vouches_for_it() {
     let valley = unpack("12");
-    let (charter, client) = (with_steward(&valley), start(folder(&valley, "payee"), run_handset).await);
-    let [four, five] = [4, 5].map(|count| file(PACKAGE, &seats(&valley)[..count], &steward(), &charter));
+    let (charter, client) = (with_signers(&valley), start(folder(&valley, "payee"), run_handset).await);
+    let [four, five] = [4, 5].map(|count| file(PACKAGE, &seats()[..count], &steward(), &charter));
     let answer = client.visit().upload::<Value>("/v1/upgrade?steward=Ada", four.clone()).await;
     assert!(matches!(answer, Err(ClientError::Refused { status: 422, .. })), "{answer:?}");
     assert!(!client.0.path().join("upgrade.deb").exists());
@@ -157,7 +160,7 @@ async fn a_retired_key_installs_nothing_though_the_member_vouches_for_it() {
 #[test]
 fn a_retired_key_installs_nothing_by_first_giving_the_handset_relays_of_its_own() {
     let valley = unpack("12");
-    let (trusted, mut keys) = (with_steward(&valley), seats(&valley));
+    let (trusted, mut keys) = (with_signers(&valley), seats());
     let mut misled = trusted.clone();
     reseat(&mut misled, &mut keys, 0..5);
     let error = install(&valley, &file(PACKAGE, &keys, &steward(), &misled), &misled, &trusted).unwrap_err();
@@ -167,7 +170,7 @@ fn a_retired_key_installs_nothing_by_first_giving_the_handset_relays_of_its_own(
 #[test]
 fn each_upgrade_teaches_the_installer_the_replacements_that_the_relays_vouch_for_and_no_others() {
     let valley = unpack("12");
-    let (founding, mut keys) = (with_steward(&valley), seats(&valley));
+    let (founding, mut keys) = (with_signers(&valley), seats());
     let (mut charter, mut trusted) = (founding.clone(), founding.clone());
     for seats in [0..2, 2..4, 4..6] {
         let mut misled = charter.clone();
@@ -184,7 +187,7 @@ fn each_upgrade_teaches_the_installer_the_replacements_that_the_relays_vouch_for
 #[tokio::test]
 async fn a_handset_that_missed_a_handover_takes_no_package_from_the_retired_key() {
     let valley = unpack("12");
-    let file = file(PACKAGE, &seats(&valley), &steward(), &with_steward(&valley));
+    let file = file(PACKAGE, &seats(), &steward(), &with_signers(&valley));
     let client = start(folder(&valley, "payee"), run_handset).await;
     for path in ["/v1/upgrade", "/v1/upgrade?steward=Bruno"] {
         let answer = client.visit().upload::<Value>(path, file.clone()).await;
