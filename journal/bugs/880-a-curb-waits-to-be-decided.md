@@ -29,7 +29,7 @@ A hold names the last amendment on its member, and not its own number, since a d
 `stewards_word::holds` (stories), with three planted bugs. `a_curb_that_cannot_be_decided…`, `a_leaving_that_cannot_be_decided…` and `the_desk_renews_a_hold…` (sim). `a_desk_that_is_short_of_airtime…` was expected to fail, and now plays all three seeds.
 
 ## Cost
-Seven questions of about 20 bytes and their answers for each urgent curb, and one to each relay for a leaving that is 15 minutes late. Where airtime is short they delay the decision: COST.
+Seven questions of about 20 bytes and their answers for each urgent curb, and one to each relay for a leaving that is 15 minutes late. Where airtime is short they delay the decision. With the first form of the hold, the slowest decision of a storm took a mean of 2,725 s where 0.6.0 took 2,324 s (`--steward --cold --marks`, 50 seeds), and 1,104 s for 1,047 s with `--growth`.
 
 ## What is left
 - A hold cannot reach a ward that is cut off, and a desk that has just started takes no freeze until it has heard five seats.

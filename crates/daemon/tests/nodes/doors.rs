@@ -50,6 +50,8 @@ const HANDSET: Table = &[
     (StewardsPin, "GET", "steward steward/members steward/members.csv steward/expected steward/relays"),
     (StewardsPin, "GET", "steward/readiness steward/audit steward/audits steward/journal succession"),
     (StewardsPin, "GET", "steward/records steward/report steward/report.csv steward/dues"),
+    (StewardsPin, "GET", "steward/countersign"),
+    (StewardsPin, "POST", "steward/countersign"),
     (StewardsPin, "POST", "steward/admit steward/import steward/welcome steward/limit steward/freeze"),
     (
         StewardsPin,

@@ -33,7 +33,8 @@ fn is_stolen(exchange: &mut Exchange, hundredths: u64) -> bool {
     press(exchange, pays_ben(0, hundredths), &secret(ANN));
     // By then the ward has finished any order that three have voted for.
     exchange.wait_s(3 * HOUR_S);
-    exchange.disks.values().any(|disk| !certificates(disk).unwrap().is_empty())
+    let all = exchange.disks.values().flat_map(|disk| certificates(disk).unwrap());
+    all.into_iter().any(|it| it.certified().any(|(_, order)| order.payment().is_some()))
 }
 
 #[test]
@@ -42,7 +43,7 @@ fn five_holders_stop_a_thief_and_seven_do_though_two_of_them_lie() {
         let mut exchange = exchange();
         tell(&mut exchange, holders, STOP, 1);
         exchange.witnesses(ANN)[..liars].iter().for_each(|&it| exchange.start_lying(it));
-        assert_eq!(is_stolen(&mut exchange, 1), !is_stopped);
+        assert_eq!(is_stolen(&mut exchange, 1), !is_stopped, "{holders} holders");
     }
 }
 
