@@ -15,6 +15,7 @@ Even then its page queued behind the desk's proposals, and a dry relay on the wa
 ## Fix
 - The desk sends a [hold](../../docs/amendments.md#holds) as the curb is keyed in. The rule is in `ledger/src/witness/holds.rs`: a witness abstains until the log's next word on the member, or for two days of its own running time.
 - Holds and urgent pages of curbs go as `Class::Sync`, which passes all else in the desk's radio and in each relay, and may use a relay's last airtime.
+- Reports list a relay's holds, at one byte when there are none, and a desk makes again a curb that three witnesses hold and its log lacks. Without that, 813274 lost the freeze with the desk's queue: the hold stood, and the thaw was refused as no change.
 - What the desk's radio repeats for want of an ack counts against `RoutineBudget`.
 
 A hold names the last amendment on its member, and not its own number, since a desk that is lost with its queue leaves that number to another change. A witness keeps each serial that has renewed a hold, on its disk, since its replay window is forgotten at a restart.
@@ -34,5 +35,5 @@ Seven questions of about 20 bytes and their answers for each urgent curb, and on
 ## What is left
 - A hold cannot reach a ward that is cut off, and a desk that has just started takes no freeze until it has heard five seats.
 - Of a sheet of lower limits, most have no hold.
-- If the desk is lost with the curb, the member's payments are pending for two days, or until the steward's next change to that account, and nothing tells them why.
+- If the desk is lost with the curb and no other is set up, the member's payments are pending for two days, and nothing tells them why.
 - A witness that is wiped has no hold until the next renewal, within six hours.

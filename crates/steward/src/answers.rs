@@ -17,6 +17,7 @@ use crate::message::{
     short,
 };
 use crate::pace::if_idle;
+use crate::parameters::holds::PAGE_MAX;
 use crate::seat::Seat;
 use crate::vitals::{Symptoms, Vitals};
 
@@ -166,7 +167,11 @@ impl Answerer {
             Question::Report | Question::Curbs(_) => {
                 let vitals = Vitals::own(turn.now, load.battery_percent);
                 let coverage = self.coverage.beyond(charter.edition());
-                Answer::Report(report(charter, witnesses, load), vitals, coverage, symptoms())
+                let context = turn.context();
+                // Each of a relay's seats has every hold.
+                let holds = witnesses.iter().take(1).flat_map(|it| it.core().standing_holds(&context));
+                let holds = holds.take(PAGE_MAX).collect();
+                Answer::Report(report(charter, witnesses, load), vitals, coverage, symptoms(), holds)
             }
             Question::Promise { ballot, edition } => Answer::Vote(self.seat.promise(turn, ballot, edition)),
             Question::Accept(ref proposal) => Answer::Vote(self.seat.accept(turn, proposal)),

@@ -192,10 +192,21 @@ impl Question {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    Report(Report, Vitals, Coverage, Symptoms),
+    /// With the holds that stand.
+    Report(Report, Vitals, Coverage, Symptoms, Vec<Hold>),
     Books(Page),
-    Totals { ward: WardId, name: Reference, page: u32, bytes: Vec<u8> },
-    Position { member: MemberId, since: u32, ward: WardId, position: NetPosition },
+    Totals {
+        ward: WardId,
+        name: Reference,
+        page: u32,
+        bytes: Vec<u8>,
+    },
+    Position {
+        member: MemberId,
+        since: u32,
+        ward: WardId,
+        position: NetPosition,
+    },
     Vote(Vote),
     Held,
     Countersignature(Signature),

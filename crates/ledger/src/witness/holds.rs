@@ -43,7 +43,7 @@ pub enum Ban {
 }
 
 impl Hold {
-    fn is_overtaken(&self, charter: &Charter) -> bool {
+    pub fn is_overtaken(&self, charter: &Charter) -> bool {
         charter.last_word_on(self.member, charter.edition()) > self.after
     }
 }
@@ -76,12 +76,16 @@ impl Holds {
         Ok(Self { ward, leases: own.map(|((_, hold), lease)| (hold, (lease, now))).collect() })
     }
 
-    /// The curbs that they amount to for the payer of this order.
-    pub fn curbs_on(&self, order: &Order, context: &Context) -> impl Iterator<Item = Curb> {
+    fn standing(&self, context: &Context) -> impl Iterator<Item = Hold> {
         let stands = |(hold, (lease, since)): &(&Hold, &(Lease, Time))| {
             context.now.since(*since).as_secs() < lease.left_s && !hold.is_overtaken(context.charter)
         };
-        let curb = |(&Hold { member, ban, .. }, _)| {
+        self.leases.iter().filter(stands).map(|(&hold, _)| hold)
+    }
+
+    /// The curbs that they amount to for the payer of this order.
+    pub fn curbs_on(&self, order: &Order, context: &Context) -> impl Iterator<Item = Curb> {
+        let curb = |Hold { member, ban, .. }| {
             let is_paid =
                 ban == Ban::PayingAndBeingPaid && order.payment().is_some_and(|(payee, _)| payee == member);
             let limit = if let Ban::PayingBeyond(limit) = ban { Some(limit) } else { None };
@@ -91,7 +95,7 @@ impl Holds {
                 limit,
             })
         };
-        self.leases.iter().filter(stands).filter_map(curb)
+        self.standing(context).filter_map(curb)
     }
 }
 
@@ -108,6 +112,11 @@ impl WitnessCore {
             (lease.left_s, *since) = (HOLD_LIFE.as_secs(), context.now);
             HOLDS.put(context.writes, &(self.ward, hold), lease);
         }
+    }
+
+    /// For the desk, which may have lost their curbs.
+    pub fn standing_holds(&self, context: &Context) -> impl Iterator<Item = Hold> {
+        self.holds.standing(context)
     }
 
     /// Every few minutes: saves how long each hold has left, and drops those that the log has overtaken.

@@ -168,6 +168,20 @@ fn the_desk_renews_a_hold_for_as_long_as_its_curb_waits_though_it_restarts() {
 }
 
 #[test]
+fn a_freeze_that_is_lost_undecided_with_the_desk_is_made_again_by_the_next() {
+    let day = SignUpDay::new(18, 0);
+    let (charter, at) = (&day.founded.charter, day.curbed_at);
+    let deciders = &charter.witnesses(STEWARD)[..3];
+    let back = deciders.iter().map(|&it| (at + HOUR, Verb::On { node: charter.relay_name(it).into() }));
+    let scenario =
+        day.scenario(deaths(at - 600, deciders, charter).into_iter().chain(lose_desk(at + 600)).chain(back));
+    // The limit is proposed first, so no seat has the text of the freeze.
+    let changes = [(at, Change::Limit { member: STEWARD, limit: Amount::ZERO }), (at + 5, day.freeze(true))];
+    let simulation = play(&scenario, &day.tasks(&scenario, changes), at + 6 * HOUR);
+    assert!(handset(&scenario, &simulation, STEWARD).charter().is_frozen(day.far));
+}
+
+#[test]
 fn a_leaving_that_cannot_be_decided_stops_payments_to_the_member_within_two_hours() {
     let (day, leaver) = (SignUpDay::new(40, 0), BEN);
     let payments = [(1, day.curbed_at - 600), (2, day.curbed_at + 2 * HOUR)];

@@ -130,7 +130,7 @@ impl Desk {
         self.holds.handle_timeout(turn, &mut self.asker, &mut reader.gossip.budget);
         let amendment = self.advance(turn, reader).or_else(|| {
             let change = self.own_change(turn.charter)?;
-            // Only a takeover can be refused, by a charter that has since given its key to another. It is then given up.
+            // A takeover can be refused, by a charter that has since given its key to another. It is then given up.
             self.is_taking_over &= self.enqueue(turn, change).is_ok();
             self.advance(turn, reader)
         })?;
@@ -158,15 +158,17 @@ impl Desk {
         )
     }
 
-    /// What the desk has to do of its own accord: to take over, to dismiss a deputy who may no longer act, or to record
+    /// What the desk has to do of its own accord: to take over, to dismiss a deputy who may no longer act, to make a lost curb again, or to record
     /// that a member who is at zero has left.
-    fn own_change(&self, charter: &Charter) -> Option<Change> {
+    fn own_change(&mut self, charter: &Charter) -> Option<Change> {
         if !self.proposer.is_level() || !self.queue.waiting().is_empty() {
             None
         } else if !self.is_in_office() {
             charter.deputy().filter(|_| self.is_taking_over).cloned().map(Change::HandOver)
         } else if charter.is_deputy_in_doubt() {
             Some(Change::Deputy(None))
+        } else if let Some(curb) = self.holds.take_lost_curb(charter) {
+            Some(curb)
         } else {
             let (member, _) = charter.leavers().find(|&(member, _)| self.may_go(member, charter))?;
             Some(Change::Membership { member, membership: Membership::Left })

@@ -5,8 +5,8 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::stewardship::Amendment;
-use harrow_charter::{Charter, Class, MemberId, RelayId};
+use harrow_charter::stewardship::{Amendment, Change, Membership};
+use harrow_charter::{Charter, Class, MemberId, QUORUM, RelayId, SEATS};
 use harrow_ledger::witness::{Ban, Hold};
 use harrow_payments::Turn;
 
@@ -30,6 +30,8 @@ struct Delivery {
 pub struct Holds {
     /// By witness, and then by the curb's number.
     deliveries: BTreeMap<RelayId, BTreeMap<u32, Delivery>>,
+    /// What each relay last reported that it holds.
+    reported: BTreeMap<RelayId, Vec<Hold>>,
 }
 
 impl Holds {
@@ -59,6 +61,32 @@ impl Holds {
         for delivery in deliveries.filter(|it| it.serials.contains(&serial)) {
             (delivery.due, delivery.tries) = (now + RENEWAL_GAP, 0);
             delivery.serials.clear();
+        }
+    }
+
+    pub fn hear_report(&mut self, relay: RelayId, holds: &[Hold]) {
+        self.reported.insert(relay, holds.iter().copied().take(PAGE_MAX).collect());
+        self.reported.retain(|_, it| !it.is_empty());
+    }
+
+    /// While the queue is empty: a curb that an earlier desk took and never got decided. One of three witnesses is honest.
+    /// A move is made a freeze, since only the member's words can sign it.
+    pub fn take_lost_curb(&mut self, charter: &Charter) -> Option<Change> {
+        let is_lost = |hold: &&Hold| {
+            let has_reported = |seat: &&RelayId| self.reported.get(seat).is_some_and(|it| it.contains(hold));
+            charter.is_member(hold.member)
+                && charter.witnesses(hold.member).iter().filter(has_reported).count() > SEATS - QUORUM
+                && !hold.is_overtaken(charter)
+        };
+        let hold @ Hold { member, ban, .. } = *self.reported.values().flatten().find(is_lost)?;
+        self.reported.values_mut().for_each(|it| it.retain(|other| *other != hold));
+        tracing::warn!(?hold, "making again a curb that an earlier desk has lost");
+        match ban {
+            Ban::Paying => Some(Change::Freeze { member, is_frozen: true }),
+            Ban::PayingBeyond(limit) => {
+                (limit < charter.credit_limit(member)).then_some(Change::Limit { member, limit })
+            }
+            Ban::PayingAndBeingPaid => Some(Change::Membership { member, membership: Membership::Leaving }),
         }
     }
 
