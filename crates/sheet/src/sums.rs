@@ -11,7 +11,7 @@ use crate::{Column, Row, Sheet};
 /// What a pay sheet pays.
 pub const AMOUNT: Column = &["amount", "sum", "pay", "wage", "wages"];
 /// How a payroll heads the result of its reckoning.
-const RESULT_WORDS: &[&str] = &["net", "nett", "total", "due", "payable", "home", "owed", "owing"];
+const RESULT_WORDS: &[&str] = &["net", "nett", "total", "due", "payable", "owed", "owing"];
 
 impl Sheet {
     /// Beside other sums, `Pay` may be gross and `Wage` may be for an hour. `Amount` is meant, unless another is a result.
@@ -66,7 +66,8 @@ impl Sheet {
 }
 
 fn is_result(heading: &str) -> bool {
-    has_word(heading, RESULT_WORDS) || column_of(heading, &[&["net_pay", "to_pay", "take_home"]]).is_some()
+    has_word(heading, RESULT_WORDS)
+        || column_of(heading, &[&["net_pay", "to_pay", "take_home", "take_home_pay"]]).is_some()
 }
 
 /// A sum, a count or hours, in any form, or a formula that is yet to be calculated. A date is none.
