@@ -36,6 +36,10 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [sale-links.md](sale-links.md) | A payer tells the payee directly which sale an order is for | Yes. Sending links in lists was taken out |
 | [tenure.md](tenure.md) | One handset holds an account, and a replaced one stands down | Yes |
 | [migrate-once.md](migrate-once.md) | State has owners, and old data is settled in the migration | Yes |
+| [finishing.md](finishing.md) | The ward finishes an order that three witnesses report | Yes |
+| [shared-addresses.md](shared-addresses.md) | A handset acks only what it can keep | Yes |
+| [asking-before-giving-up.md](asking-before-giving-up.md) | A text is given up only on proof of a later one | Yes |
+| [table-fates.md](table-fates.md) | Each table states what a backup, a repair and a migration do with it | Yes |
 | [shelves.md](shelves.md) | Two disks are never merged | Yes |
 | [leases.md](leases.md) | A sale's number belongs to one life of one till | Yes |
 | [votes-behind-a-cut.md](votes-behind-a-cut.md) | A ward that is short of five casts no more votes | Yes |

@@ -1,7 +1,7 @@
 # Bugs
 
 A review of `c985e28` found bugs 1 to 63. The later ones were found while those were mended, and some were caused by a fix. No bug has the number 162. Each file says how the bug showed, its cause,
-its fix, its tests, what the fix cost and what is left. [known-issues.md](../../docs/known-issues.md) lists what is open today. The states below are those at `d44d5b49`.
+its fix, its tests, what the fix cost and what is left. [known-issues.md](../../docs/known-issues.md) lists what is open today. The states below 800 are those at `d44d5b49`.
 
 | bug | what happened | state |
 |---|---|---|
@@ -455,3 +455,55 @@ Not every number is used.
 | [693](693-failures-that-were-never-traced.md) | Old failures that were never traced (K24) | partly fixed |
 | [676](676-an-owed-takeover-is-forgotten.md) | A restored handset that restarts just after a release stays unchecked | open |
 | [677](677-a-name-typed-into-the-map.md) | A browser test typed a member's name into the map | fixed |
+| [800](800-a-completed-payment-waits-for-its-payer.md) | A completed payment is not credited until its payer comes back | fixed |
+| [801](801-votes-wiped-before-the-fifth.md) | A number is certified twice if a vote is wiped before the fifth is cast | partly fixed |
+| [802](802-six-wiped-lose-the-history.md) | Six relays that are wiped in haste lose the ward's history | fixed |
+| [820](820-a-takeover-behind-ones-own.md) | A lost handset missed its replacement's takeover, took the account and paid unasked | fixed |
+| [821](821-stood-down-by-its-own-takeover.md) | A handset was stood down by its own takeover | fixed |
+| [822](822-a-handset-that-stood-down-swallowed-parcels.md) | A handset that had stood down kept texts, payments and calls from its replacement | fixed |
+| [823](823-housemates-on-two-handsets.md) | Housemates on two handsets could not reach each other | fixed |
+| [824](824-a-replaced-handset-acknowledged-texts.md) | A replaced handset that was left on acknowledged texts that the member never got | partly fixed |
+| [840](840-a-cut-lineage-was-read-as-a-fork.md) | A cut lineage was read as a fork | fixed |
+| [841](841-a-new-text-gave-up-held-ones.md) | A new text gave up those that were held | fixed |
+| [842](842-the-upgrade-gave-up-a-text.md) | The upgrade to 0.6.0 gave up a waiting text | fixed |
+| [843](843-new-writers-were-never-read.md) | Of 240 new writers, half were never read | fixed |
+| [844](844-one-page-lost-a-waiting-text.md) | One ruined page lost a waiting text, and gave up those behind it | fixed |
+| [845](845-a-backups-waiting-texts-were-not-sent.md) | A backup's waiting texts were not sent, if anything had been keyed in | fixed |
+| [846](846-a-backup-set-a-readers-record-back.md) | Getting deleted texts back set the reader's record back | fixed |
+| [860](860-a-repair-dropped-standing-orders.md) | A repair dropped standing orders, open bills and waiting changes, and did not say so | fixed |
+| [861](861-a-shelved-backup-hid-orders-and-bills.md) | A backup that went on a shelf hid its standing orders and bills, and no backup brought wardens back | fixed |
+| [862](862-an-old-backup-lost-waiting-changes.md) | A steward's backup from 0.5.0 lost the changes that were waiting | fixed |
+| [863](863-a-restore-brought-back-a-housemates-text.md) | One member's restore brought back a text that a housemate had deleted | fixed |
+| [864](864-pay-again-paid-a-changed-wage-twice.md) | `pay-again` paid a wage twice if its sum had changed | fixed |
+| [865](865-a-repeat-older-than-the-history.md) | A repeat that was older than the witnesses' history was paid again | fixed |
+| [866](866-a-backup-after-a-repair-was-shelved.md) | A backup that was restored straight after a repair went on the shelf | fixed |
+| [867](867-a-sure-release-of-a-paid-payment.md) | A release was called sure for a payment that another disk had made | fixed |
+| [868](868-a-whole-repair-paused-standing-orders.md) | A repair that lost nothing paused every standing order | fixed |
+| [869](869-a-restore-dropped-earlier-stewards-notices.md) | A restore dropped an earlier steward's notices | fixed |
+| [880](880-a-curb-waits-to-be-decided.md) | A thief pays while a freeze waits to be decided | fixed |
+| [881](881-a-retired-key-installs-software.md) | A retired steward's key installs software on a handset that missed the handover | fixed |
+| [882](882-a-takeover-drops-a-freeze-unsaid.md) | A takeover drops a waiting freeze, and nobody is told | fixed |
+| [883](883-an-outage-earns-airtime-on-a-false-date.md) | A radio with a mark passes its duty cycle after a wrong clock | fixed |
+| [900](900-a-stopped-order-paid-again.md) | A stopped standing order paid again after a restore | fixed |
+| [901](901-one-relays-date-paid-the-rent.md) | One relay's wrong clock paid April's rent in January | fixed |
+| [902](902-setting-the-clock-ended-a-call.md) | Setting the clock ended an urgent call | fixed |
+| [903](903-a-new-sum-dropped-the-last-month.md) | A new sum made a standing order endless | fixed |
+| [904](904-a-sheets-doubtful-cell-was-guessed.md) | A sheet's doubtful cell was guessed, and the wrong wage was paid | fixed |
+| [905](905-a-comma-in-a-sheets-name.md) | A comma in a sheet's name paid the wages twice | fixed |
+| [906](906-a-sheet-was-paid-in-part.md) | A sheet beyond the funds was accepted, and paid in part | fixed |
+| [907](907-next-months-dues-dropped-this-months.md) | Following the notice of next month's dues dropped this month's | fixed |
+| [920](920-a-held-refund-hid-anothers.md) | A held refund hid another handset's | fixed |
+| [921](921-a-paid-sale-was-called-late.md) | A paid sale was called late | fixed |
+| [922](922-a-bill-paid-by-name-was-paid-again.md) | A bill that was paid by name was paid again | fixed |
+| [923](923-a-withdrawn-bill-was-paid.md) | A withdrawn bill was paid | fixed |
+| [924](924-a-part-payment-had-a-tick.md) | A part payment had the whole price's tick | fixed |
+| [925](925-a-keyed-request-was-done-twice.md) | A request was done twice despite its key | fixed |
+| [926](926-a-guests-notes-were-erased.md) | A guest's notes were erased at hand-back | fixed |
+| [927](927-a-spare-kept-the-stewards-key.md) | A spare kept the steward's key | fixed |
+| [928](928-a-spare-stayed-locked-to-a-guest.md) | A spare stayed locked to a guest with a new key | partly fixed |
+| [929](929-a-withdrawal-was-never-sent.md) | A bill's withdrawal was never sent | fixed |
+| [940](940-an-heirs-checked-balance.md) | A recovered heir's checked balance was one that the account never had | fixed |
+| [941](941-the-examples-start.md) | The example settings' start passed for a real one | fixed |
+| [942](942-a-private-browser-moved-midnight.md) | A private browser moved the valley's midnight | fixed |
+| [943](943-signed-under-one-word.md) | Offers, notices, closures, audits and lapses went by the relays alone | fixed |
+| [944](944-a-pocket-clock-set-by-one-relay.md) | A pocket handset gave up its clock for one relay's date | fixed |
