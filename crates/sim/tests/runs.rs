@@ -309,6 +309,12 @@ fn overload(channels: u8, end_s: Option<f64>) -> Vec<promises::Breach> {
     promises::check(&scenario, &run.record)
 }
 
+/// While certificates are on their way, an audit and a checked balance count more than the payees hold.
+fn is_backlog(breaches: &[promises::Breach]) -> bool {
+    let ahead = ["the last audit matches what payees hold", "a handset shows the true balance"];
+    known::breaks_only(breaches, &[known::PROGRESS, &ahead].concat())
+}
+
 #[test]
 fn an_overload_drains_within_two_days() {
     assert_eq!(overload(8, Some(48.0 * 3600.0)), []);
@@ -317,13 +323,13 @@ fn an_overload_drains_within_two_days() {
 #[test]
 #[should_panic(expected = "the backlog has not cleared")]
 fn an_overload_drains_in_the_six_hours_that_a_scenario_allows() {
-    assert!(!known::breaks_only(&overload(8, None), known::PROGRESS), "the backlog has not cleared");
+    assert!(!is_backlog(&overload(8, None)), "the backlog has not cleared");
 }
 
 #[test]
 #[should_panic(expected = "the backlog has not cleared")]
 fn an_overload_drains_in_those_six_hours_on_one_channel() {
-    assert!(!known::breaks_only(&overload(1, None), known::PROGRESS), "the backlog has not cleared");
+    assert!(!is_backlog(&overload(1, None)), "the backlog has not cleared");
 }
 
 /// A member with no credit is paid while their handset is off. The two wards exchange totals, and then the payer and their
