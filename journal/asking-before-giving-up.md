@@ -36,3 +36,6 @@ The random plays demanded order, and took any text as rightly overtaken once any
    It could be held instead, at the price of a question for the member whenever a lost handset or an old backup comes back. `a_text_that_is_written_on_an_old_image_outlasts…` is expected to fail.
 4. **A text that is on no disk is gone:** its writer's handset was lost with no backup of it, or both of its copies were ruined. In the second case the rest of its life's run goes back too.
 5. **Two replacements' texts from 0.5.0** have [no order](bugs/842-the-upgrade-gave-up-a-text.md).
+
+## A second reading
+A model found a way round part of points 2 and 3, which is not built. A reader could save how long it has run since it stored its latest text. That is a true lower bound on any image, and often proves the order after the reader's restart. And a text with no tenure could save the highest takeover that its disk had passed.

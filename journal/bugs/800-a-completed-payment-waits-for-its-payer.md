@@ -16,3 +16,5 @@ The payee's new handset shows 0, unchecked, for good. The same cause left a paye
 **Cost.** Nothing in an order, and nothing until a number has been open for 40 minutes. A payment with three votes is now paid unasked, a thief's too.
 
 **Left.** A cheat's split with a lying voter, with [its proof](../finishing.md#what-no-ward-can-do).
+
+**A price.** In 0.6.0 a freeze that three witnesses held stopped a payment that nobody pressed. The ward now finishes it on the other four votes. `a_freeze_that_three_witnesses_hold_stops_a_payment` is expected to fail.

@@ -21,3 +21,5 @@
 
 **Left.** Three tests are expected to fail. Two put three seats back with no mark, which looks like three restarts: to ration those would stall a ward after a few power cuts.
 In the third the first voter's date is hours ahead, so the stamp lies after the wipe. A seat's address is only a claim, so a member with altered firmware can use up a seat's ration, as they could already claim three starts.
+
+**Review.** A model, attacking the fix on real processes, wiped one relay and restarted it three times before it could wake. That spent its ration, and it did not vote for six hours. This is open, with an expected failure. To save the name would mend it, but an old image could then bring back a name that the peers have already fenced. The fix stays, since the old bug certified a number twice.

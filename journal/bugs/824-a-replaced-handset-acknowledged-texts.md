@@ -42,3 +42,9 @@ A lease moves the line and does not remove it: the texts that H takes until it r
 **The argument is about preventing the ack, and does not rule out a repair.** S keeps what it has sent. It could send again whatever an earlier tenure acknowledged after the takeover, once H has stood down and says so, or the holder's challenge does.
 That needs the reader's tenure under each ack's tag, the date of each ack at the sender, and a reader that can tell a text that it passed over from one that it stored. It was not built, since the post's rules of order were being rewritten.
 It would still leave a sender who never writes again, beside an H that dies behind the cut.
+
+## Review
+
+A model, attacking the fix, found that the five minutes bound only the question. Once one witness has said that the account has moved on, texts wait until three answer, however long that is. That stays: to read them then would risk acknowledging texts on a handset that has been replaced.
+
+It found no way round the proof for a true cut. But that is all that the proof covers: notices that are lost, or a replacement that is off while the ward is in reach, are prices and not impossibilities.

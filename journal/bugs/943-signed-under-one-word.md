@@ -27,3 +27,7 @@ A handset whose clock is over an hour out posts and announces nothing until it i
 ## What is left
 
 An audit under a date that is ahead closes the books too far until the next audit puts it right.
+
+## Review
+
+A model, attacking the fix, found that an audit which waits for the date gets 200, never ends, and calls sound relays silent. This is open.

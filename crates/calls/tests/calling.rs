@@ -210,3 +210,16 @@ fn calls_of_last_week_that_had_no_date_keep_their_time_and_leave_todays_limit_al
     assert!(valley.calls[0].of(ADA).iter().all(|it| it.at == made_at));
     assert_eq!(valley.call(4), Ok(()));
 }
+
+/// Nothing shows that the week was not the setting of a clock.
+#[test]
+#[should_panic(expected = "an old call rings")]
+fn a_call_that_had_no_date_is_not_repeated_a_week_later() {
+    let mut valley = Valley::new();
+    valley.date = |_| None;
+    valley.call(1).unwrap();
+    valley.run(DAY / 100, &[]);
+    (valley.now, valley.date) = (valley.now + 7 * DAY, Some);
+    valley.restart();
+    assert_eq!(valley.run(DAY / 10, &[]), 0, "an old call rings");
+}

@@ -107,8 +107,10 @@ fn without_keepers(mut trial: Trial) -> Trial {
 #[test]
 #[should_panic(expected = "a ward waits for its keepers")]
 fn and_though_no_keeper_comes_to_the_rest() {
+    // A ward that waits leaves certificates on their way. The same seeds pass whole with keepers, above.
+    let known = [PROGRESS, &["the last audit matches what payees hold"]].concat();
     let needs_keepers =
-        |seed| breaks_only(&without_keepers(Trial::draw_with_deaths(seed)).play(()).failures, PROGRESS);
+        |seed| breaks_only(&without_keepers(Trial::draw_with_deaths(seed)).play(()).failures, &known);
     let seeds: Vec<_> = (1..=200u64).into_par_iter().filter(|&seed| needs_keepers(seed)).collect();
     assert!(seeds.is_empty(), "a ward waits for its keepers in {seeds:?}");
 }

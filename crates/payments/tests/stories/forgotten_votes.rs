@@ -246,10 +246,9 @@ fn two_liars_leave_a_wiped_witness_in_no_doubt_while_its_other_peers_are_in_reac
     exchange.wait_s(1);
     assert!(exchange.is_awake(witnesses[6]), "it took the liars' answers");
     kill(&mut exchange, &[0, 1]);
-    // The ward pauses after a wipe.
-    exchange.wait_s(130);
     let request = exchange.pay(ANN, BEN, 1);
-    exchange.wait_s(60);
+    // The ward pauses after a wipe.
+    exchange.wait_s(130 + 60);
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 

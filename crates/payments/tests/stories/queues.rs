@@ -105,9 +105,9 @@ fn a_late_certificate_is_shown_at_the_stall_for_as_long_as_the_market_is_on() {
 }
 
 /// Ann's first order is certified. So much later comes a chain that begins with this one. Returns what she has then paid.
-fn paid_after_chain(first: Order, pause_s: u64) -> i128 {
+fn paid_after_chain(first: Order, pause_s: u64, are_peers_asked: bool) -> i128 {
     let mut exchange = Exchange::new();
-    exchange.are_peers_asked = false;
+    exchange.are_peers_asked = are_peers_asked;
     exchange.switch_off(handset(ANN));
     let ward = Address::Ward(exchange.charter.member(ANN).ward);
     for orders in [&[order(ANN, 0, BEN, 1)][..], &[first, order(ANN, 1, BEN, 10)]] {
@@ -122,13 +122,15 @@ fn paid_after_chain(first: Order, pause_s: u64) -> i128 {
 
 #[test]
 fn a_chain_goes_ahead_if_its_first_order_has_just_been_certified_in_another_batch() {
-    assert_eq!(paid_after_chain(order(ANN, 0, BEN, 1), 60), 11);
+    assert_eq!(paid_after_chain(order(ANN, 0, BEN, 1), 60, true), 11);
 }
 
 #[test]
 fn but_not_if_another_order_took_that_number_or_a_new_certificate_would_misdate_it() {
-    assert_eq!(paid_after_chain(order(ANN, 0, BEN, 2), 60), 1);
-    assert_eq!(paid_after_chain(order(ANN, 0, BEN, 1), 3600), 1);
+    assert_eq!(paid_after_chain(order(ANN, 0, BEN, 2), 60, true), 1);
+    assert_eq!(paid_after_chain(order(ANN, 0, BEN, 1), 3600, false), 1);
+    // The ward then finishes the second order by itself.
+    assert_eq!(paid_after_chain(order(ANN, 0, BEN, 1), 2 * 3600, true), 11);
 }
 
 /// Ben's batch has Ann's first order, and its seal is held up for so long. She pays again once it has left. Returns how long that

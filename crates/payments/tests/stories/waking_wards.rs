@@ -163,16 +163,26 @@ fn shed_an_early_freeze(holders: &[usize], shedders: usize, is_wiped: bool) -> E
     exchange
 }
 
-#[test]
-fn whichever_three_they_are() {
+fn assert_three_holders_stop_the_payment(are_peers_asked: bool) {
     for holders in (0..7).combinations(3) {
         let mut exchange = shed_an_early_freeze(&holders, 1, true);
-        // The other four vote, on which the ward would finish the payment.
-        exchange.are_peers_asked = false;
+        exchange.are_peers_asked = are_peers_asked;
         exchange.pay(ANN, BEN, 100);
         exchange.wait_s(3600);
-        assert_eq!(exchange.audit().balances[&BEN], 0, "{holders:?}");
+        assert_eq!(exchange.audit().balances[&BEN], 0, "a frozen member has paid, with {holders:?}");
     }
+}
+
+#[test]
+fn a_wiped_holder_of_an_early_freeze_abstains_whichever_three_hold_it() {
+    assert_three_holders_stop_the_payment(false);
+}
+
+/// The other four vote, and the ward cannot tell that from a completed payment with one voter wiped.
+#[test]
+#[should_panic(expected = "a frozen member has paid")]
+fn a_freeze_that_three_witnesses_hold_stops_a_payment() {
+    assert_three_holders_stop_the_payment(true);
 }
 
 #[test]

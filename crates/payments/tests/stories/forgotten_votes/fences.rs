@@ -153,3 +153,20 @@ fn a_wiped_seat_that_cannot_wake_pauses_its_ward_only_once() {
     exchange.wait_s(900);
     assert!(exchange.is_awake(exchange.witnesses(ANN)[6]));
 }
+
+/// Each start names the loss afresh, and so spends the seat's ration.
+#[test]
+#[should_panic(expected = "its restarts count as wipes")]
+fn a_seat_that_is_wiped_once_and_restarts_thrice_before_it_wakes_votes_within_the_hour() {
+    let mut exchange = Exchange::new();
+    let wiped = exchange.witnesses(ANN)[6];
+    exchange.lose(|_, _, it| matches!(it, Message::Compared { .. }));
+    wipe(&mut exchange, &[6]);
+    for _ in 0..3 {
+        exchange.wait_s(600);
+        exchange.restart_from(wiped, exchange.disks[&wiped].clone());
+    }
+    exchange.heal();
+    exchange.wait_s(3600);
+    assert!(exchange.is_awake(wiped), "its restarts count as wipes");
+}
