@@ -15,3 +15,5 @@
 **Cost.** None. It is worked out at each look.
 
 **Left.** A restored till gives no prompt for a payment that was stamped just before a cancellation which the backup holds. An old image that nothing has shown to be old still calls a payment late if its seller cancels the sale.
+
+**Review.** A model, testing the fix, found that it took a bill's withdrawal after 12 hours for a lapse, so a payment that crossed it had no prompt. A bill is now left out of that clause, and the rule is `Paid::is_late`. The test is `a_payment_that_was_made_before_a_lapse_is_in_time…` in the daemon's `till.rs`.

@@ -15,3 +15,6 @@
 **Cost.** A payment for a sale reads the texts from its payee. No airtime.
 
 **Left.** A payment that is pending when the withdrawal comes goes ahead, unless it is cancelled.
+
+**Review.** A model, testing the fix, paid a withdrawn bill from a shelf, and by confirming a held payment. Both now make the same check. `a withdrawn bill is not paid from a shelf` tests the first, and only the finder's script the second. The held payment's page still offers its button, which is then refused.
+It also had the payment of what was owed refused, because the till counted a refunded part as paid by others. While a sale is unpaid the till now counts only what it keeps (`a_refunded_part_counts_for_nothing…` in the daemon's `till.rs`). A sum that it has told already is not taken back, so the customer can be asked for too little. A till of 0.6.0 can still close a bill so, which is then paid by name.

@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Left.** The chime is the same for any payment.
+
+**Review.** A model, testing the fix, found that `since_tick` did not list a part again when the rest came, and that a part for a cancelled sale was shown as a debt, with no prompt for a refund. A new part now brings the earlier ones into the list, though not into its sums, and a part that comes after the end has `was_cancelled` and owes nothing. The tests are `the rest of a price has its earlier part listed again…` and, in the daemon's `till.rs`, `a_part_is_late…`. A part is still not listed again after a refund, or to a phone that may only sell.

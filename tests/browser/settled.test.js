@@ -1,6 +1,6 @@
 // No page leads a member to pay or refund what is settled, or to take a part payment for the whole.
 
-import { expect, follow, heading, inspect, pays, press, problem, tab, test } from "./valley.js";
+import { call, expect, follow, heading, inspect, pays, press, problem, tab, test } from "./valley.js";
 
 const PIN = { HARROW_PIN: "1111" };
 const read = async (valley, name, ...words) => JSON.parse(await valley.cli(name, [...words, "--json"], PIN));
@@ -124,4 +124,37 @@ test("a part payment has no tick over the keypad until the rest has come", async
   await inspect(bruno, "till-part-payment");
   await valley.cli("Hugo", ["pay", "Bruno", "18", "--sale", number, "--wait"]);
   await expect(tiles).toHaveText(["✓ 18.00", "✓ 2.00"]);
+});
+
+test("the rest of a price has its earlier part listed again, and counted only once", async ({ valley }) => {
+  const { number } = (await valley.api("Bruno", "/v1/sales", { id: 1, amount: 2000 })).body;
+  await valley.cli("Hugo", ["pay", "Bruno", "2", "--sale", number, "--wait"]);
+  await expect.poll(async () => (await valley.api("Bruno", "/v1/till")).body.paid).toMatchObject([{ owed: 1800 }]);
+  const { next_tick } = (await valley.api("Bruno", "/v1/till")).body;
+  await valley.cli("Hugo", ["pay", "Bruno", "18", "--sale", number, "--wait"]);
+  await expect.poll(async () => (await valley.api("Bruno", `/v1/till?since_tick=${next_tick}`)).body)
+    .toMatchObject({ count: 1, total: 1800, paid: [{ amount: 1800, owed: 0 }, { amount: 200, owed: 0 }] });
+});
+
+test("a withdrawn bill is not paid from a shelf", async ({ valley }) => {
+  const pin = { ...PIN, HARROW_NEW_PIN: PIN.HARROW_PIN };
+  const ada = (...words) => valley.cli("Ada", words, pin);
+  const recover = async (...options) => valley.cli("Ada", ["recover", ...options], { ...pin, HARROW_WORDS: await valley.words("Ada") });
+  const number = await sendBill(valley, 1200);
+  await expect.poll(async () => (await valley.api("Bruno", "/v1/texts")).body[0].delivered).toBe(true);
+  const relays = (await call(valley.link, "/v1/valley")).body.nodes.filter(({ relay }) => relay);
+  for (const { name } of relays) await valley.mischief({ do: "kill", node: name });
+  await ada("pay", "Ines", "7");
+  await ada("pay", "Bruno", "12", "--sale", number);
+  await ada("backup", backupFile());
+  await lose(valley, "Ada");
+  for (const { name } of relays) await valley.mischief({ do: "start", node: name });
+  await recover();
+  await expect.poll(async () => (await read(valley, "Ada", "account")).checked).toBe(true);
+  await ada("pay", "Edith", "1", "--wait");
+  expect(await recover("--backup", backupFile())).toContain("on the shelf");
+  await valley.api("Bruno", "/v1/sales/1/cancel", {});
+  await expect.poll(() => ada("inbox")).toContain("Cancelled");
+  const [{ id, waiting }] = await read(valley, "Ada", "shelf");
+  await expect(ada("pay-again", id, waiting.find(({ payee }) => payee === "Bruno").id)).rejects.toThrow("withdrawn");
 });

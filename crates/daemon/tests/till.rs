@@ -6,9 +6,9 @@ use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_daemon::format::{STEPS, upgrade};
-use harrow_ledger::papers::{Deed, Mark, Order};
+use harrow_ledger::papers::{Deed, Mark, Order, Stamp};
 use harrow_ledger::wallet::Held;
-use harrow_node::pairing::{Run, SALES, Sale, Till};
+use harrow_node::pairing::{Entry, GivenBack, RefundTicks, Run, SALES, Sale, Source, Till};
 use harrow_node::{
     LinkedOrder, Memo, Origin, Outcome, PaidFor, Payment, Purchase, Refunds, SALES_KEPT, SaleNumber,
     SaleOpening, Taking, Tick,
@@ -52,6 +52,15 @@ fn taking(at_s: u64, amount: u64, payer: MemberId) -> Taking {
 }
 
 fn pair(sales: Vec<Sale>, takings: Vec<Taking>, links: Vec<LinkedOrder>) -> Till {
+    pair_with_refunds(sales, takings, links, Vec::new())
+}
+
+fn pair_with_refunds(
+    sales: Vec<Sale>,
+    takings: Vec<Taking>,
+    links: Vec<LinkedOrder>,
+    refunds: Vec<GivenBack>,
+) -> Till {
     let held = |taking: Taking| Held {
         stamp: Default::default(),
         arrived: Tick(taking.received_at.as_secs()),
@@ -61,7 +70,7 @@ fn pair(sales: Vec<Sale>, takings: Vec<Taking>, links: Vec<LinkedOrder>) -> Till
         taking,
     };
     let takings = Vec::from_iter(takings.into_iter().map(held));
-    Till::pair(sales, &Vec::from_iter(&takings), links.iter().collect(), Vec::new(), |_, _| true)
+    Till::pair(sales, &Vec::from_iter(&takings), links.iter().collect(), refunds, |_, _| true)
 }
 
 /// It comes with the certificate.
@@ -237,4 +246,46 @@ fn a_refund_can_be_tried_again_only_once_the_last_try_has_failed() {
     assert_eq!(outcomes.map(|outcome| left_after(STALL, 1, outcome)), [450, 450, 0, 0]);
     assert_eq!(left_after(STALL, 2, None), 450, "another taking's refund is counted");
     assert_eq!(left_after(MemberId(99), 1, None), 450, "a housemate's payment is taken for the refund");
+}
+
+#[test]
+fn a_payment_that_was_made_before_a_lapse_is_in_time_but_not_before_a_bills_withdrawal() {
+    let came = taking(25 * 3600, 450, ADA);
+    let links = [link(&came, 20)];
+    let held = Held {
+        stamp: Stamp::at(hour(23)),
+        arrived: Tick(25 * 3600),
+        received_on: came.received_at,
+        is_recovered: true,
+        may_be_refunded: false,
+        taking: came,
+    };
+    let ended = Sale { cancelled_at: Some(hour(24)), opened_on: Some(hour(0)), ..sale(20) };
+    let mut till = Till::pair(vec![ended], &[&held], links.iter().collect(), Vec::new(), |_, _| true);
+    assert!(till.paid[0].sale.is_some() && !till.paid[0].is_late());
+    till.note_bills(&[RequestId(20)].into());
+    assert!(till.paid[0].is_late());
+}
+
+#[test]
+fn a_part_is_late_if_it_comes_after_its_sale_was_cancelled() {
+    let takings = vec![taking(30, 100, ADA), taking(50, 100, ADA)];
+    let links = takings.iter().map(|it| link(it, 20)).collect();
+    let till = pair(vec![Sale { cancelled_at: Some(Time::from_secs(40)), ..sale(20) }], takings, links);
+    assert_eq!(Vec::from_iter(till.paid.iter().map(|it| it.is_late())), [false, true]);
+}
+
+#[test]
+fn a_refunded_part_counts_for_nothing_while_its_sale_is_unpaid() {
+    for (asked, shares) in [(40, [0, 225]), (60, [225, 225])] {
+        let takings = vec![taking(30, 225, BEN), taking(50, 225, BEN)];
+        let links = Vec::from_iter(takings.iter().map(|it| link(it, 20)));
+        let refund = GivenBack {
+            source: Source::Request(RequestId(1)),
+            entry: Entry { refund: Some(0), ..Entry::of(&takings[0]) },
+            ticks: RefundTicks { asked: Tick(asked), moved: None, made_on: None },
+        };
+        let till = pair_with_refunds(vec![sale(20)], takings, links, vec![refund]);
+        assert_eq!(till.shares_of(RequestId(20)), shares.map(|share| (BEN, share)));
+    }
 }

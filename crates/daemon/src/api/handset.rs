@@ -15,7 +15,9 @@ use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::{Amount, MemberId};
 use harrow_ledger::wallet::Novelty;
-use harrow_node::{Handset, Node, Notice, PaidFor, Payment, Purchase, Request, SaleNumber, Terms, Trouble};
+use harrow_node::{
+    Handset, Node, Notice, PaidFor, Payment, Purchase, Request, SaleNumber, Terms, Trouble, Waiting,
+};
 use schemars::JsonSchema;
 use serde::Deserialize;
 
@@ -213,6 +215,9 @@ async fn decide(
         unkeyed.key_in(turn.node, turn.now);
         let asked =
             payment(turn.node, id).filter(|it| sees(it.purchase.payer)).ok_or_else(|| no_payment(id))?;
+        if matches!(word(id), Request::Confirm(_)) && asked.waiting == Some(Waiting::Confirmation) {
+            super::bills::check_is_open(&turn, id, &asked.purchase, Novelty::New)?;
+        }
         let decided = turn.node.handle_request(turn.now, word(id));
         decided.map_err(|error| super::refunds::refusal(turn.node, &asked.purchase, error))?;
         payment(turn.node, id).ok_or_else(|| no_payment(id))

@@ -46,23 +46,20 @@ fn tell_customers(turn: Turn<Handset>) -> Result<(), Problem> {
     let asking = Vec::from_iter(sales.iter().filter(is_asking));
     let numbers = BTreeSet::from_iter(asking.iter().map(|sale| sale.number));
     // What each payer has paid for each sale.
-    let (mut paid, mut lately_paid) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+    let (mut paid, mut lately_paid) = (BTreeMap::new(), BTreeSet::new());
     for seller in BTreeSet::from_iter(asking.iter().map(|sale| sale.seller)) {
         let till =
             till_of(&turn, seller, sales.clone(), |_, sale| sale.is_some_and(|it| numbers.contains(&it)))?;
-        till.paid
-            .iter()
-            .for_each(|it| paid.entry(it.for_id).or_default().push((it.taking.payer, it.taking.amount)));
+        let ids = BTreeSet::from_iter(till.paid.iter().filter_map(|it| it.for_id));
+        paid.extend(ids.into_iter().map(|id| (id, till.shares_of(id))));
         lately_paid
             .extend(till.paid.iter().filter(|it| is_recent(it.taking.received_at)).map(|it| it.for_id));
     }
     for sale in asking.into_iter().filter(|sale| lately_paid.contains(&Some(sale.id))) {
-        let (Some(recipient), Some(parts)) = (sale.customer, paid.get(&Some(sale.id))) else { continue };
+        let (Some(recipient), Some(parts)) = (sale.customer, paid.get(&sale.id)) else { continue };
         let sum = |is_own: bool| {
             let parts = parts.iter().filter(|&&(payer, _)| (payer == recipient) == is_own);
-            parts
-                .fold(0, |sum: u64, (_, part)| sum.saturating_add(part.hundredths()))
-                .min(sale.amount.hundredths())
+            parts.fold(0, |sum: u64, (_, part)| sum.saturating_add(*part)).min(sale.amount.hundredths())
         };
         if sum(false) > 0 && !turn.node.charter().has_left(recipient) && sum(true) < sale.amount.hundredths()
         {

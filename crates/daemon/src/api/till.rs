@@ -141,6 +141,7 @@ pub(super) fn till_of(
     let mut till = turn.node.till(seller, sales, is_wanted);
     let (run, date, mut writes) = (turn.node.run(seller), turn.node.known_date(turn.now), Writes::default());
     let bills = bills::load(turn)?;
+    till.note_bills(&bills);
     for sale in till.unpaid.iter_mut().map(|unpaid| &mut unpaid.sale) {
         let was_cancelled = sale.is_open() && repeats::was_cancelled(turn.node, sale);
         sale.cancelled_at = sale.cancelled_at.or(was_cancelled.then_some(turn.now));
@@ -230,6 +231,14 @@ fn list_trade(
     let found =
         lines.rev().filter(|line| finds(line.entry.customer) || number.is_some() && number == sale_of(line));
     let (refunds, paid): (Vec<_>, Vec<_>) = found.partition(|line| line.entry.refund.is_some());
+    let mut paid = Vec::from_iter(paid.into_iter().filter_map(taking_of));
+    // A new part changes the lines of the earlier ones. They are in none of this answer's sums.
+    if listing.since_tick.is_some() && listing.day.is_none() && !sells_only {
+        let sales = BTreeSet::from_iter(paid.iter().filter_map(|it| it.for_id));
+        let parts = till.paid.iter().rev().filter(|it| it.for_id.is_some_and(|id| sales.contains(&id)));
+        let earlier = parts.filter(|it| it.is_trade() && !named.contains(&(it.taking.payer, it.taking.seq)));
+        paid.extend(earlier.filter(|it| finds(it.taking.payer) || number == it.for_sale.map(|it| it.0)));
+    }
     let refund = |line| forms.refund(line, taking_of(line), times.get(&line.entry).copied());
     let bills = bills::load(turn)?;
     let waiting = till.unpaid.iter().rev().filter(|it| it.sale.is_open() && !bills.contains(&it.sale.id));
@@ -248,7 +257,7 @@ fn list_trade(
         may_be_incomplete: period.may_be_incomplete,
         not_trade,
         waiting: waiting.map(|unpaid| forms.unpaid(unpaid)).collect(),
-        paid: paid.into_iter().filter_map(taking_of).take(limit).map(|paid| forms.paid(node, paid)).collect(),
+        paid: paid.into_iter().take(limit).map(|paid| forms.paid(node, paid)).collect(),
         refunds: refunds.into_iter().take(limit).map(refund).collect(),
     })
 }

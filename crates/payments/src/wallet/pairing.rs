@@ -109,14 +109,16 @@ impl Sale {
         before != (self.opened_on, self.cancelled_at)
     }
 
-    /// Whether the till ended it only because it had forgotten this payment, which was made first. A sale that the seller
-    /// cancelled on the disk that opened it was unpaid then, whenever its order was stamped.
-    fn was_ended_in_error(&self, held: &Held, replaced_at: Option<Tick>) -> bool {
-        let Some(ended_at) = self.cancelled_at else { return false };
+    /// If it had ended when this payment came. One that `settles` it did come later, since a paid sale never ends.
+    fn end_before(&self, held: &Held, settles: bool) -> Option<SaleEnd> {
+        let ended_at = self.cancelled_at.filter(|&at| settles || at <= held.taking.received_at)?;
         let ended_on = held.received_on - held.taking.received_at.since(ended_at);
-        let may_have_forgotten =
-            Some(self.opening.tick) < replaced_at || ended_at.since(self.opened_at) >= LAPSE;
-        may_have_forgotten && recovered_from(held).is_some_and(|made_on| made_on < ended_on)
+        Some(SaleEnd {
+            opened: self.opening.tick,
+            follows_stamp: recovered_from(held).is_some_and(|made_on| made_on < ended_on),
+            may_be_lapse: ended_at.since(self.opened_at) >= LAPSE,
+            is_disk_replaced: false,
+        })
     }
 
     /// A link can name only a sale that was open to be named.
@@ -140,6 +142,16 @@ impl Sale {
     }
 }
 
+/// The cancellation or lapse of a sale, before a payment for it came.
+pub struct SaleEnd {
+    opened: Tick,
+    /// The payment is recovered, and was made first.
+    follows_stamp: bool,
+    may_be_lapse: bool,
+    /// Since the sale was opened.
+    is_disk_replaced: bool,
+}
+
 pub struct Paid {
     pub taking: Taking,
     pub arrived: Tick,
@@ -153,6 +165,8 @@ pub struct Paid {
     pub server: Option<String>,
     /// The price of that sale.
     pub price: Option<Amount>,
+    /// See [`Self::is_late`].
+    pub sale_end: Option<SaleEnd>,
     /// Nothing proves that it is newer than that sale, so the till must not call the sale paid.
     pub is_only_received: bool,
     /// It gives back the member's own payment at this number.
@@ -167,6 +181,13 @@ pub struct Paid {
 }
 
 impl Paid {
+    /// Whether it came after its sale had ended, unless the till ended that only because it had forgotten this payment. A
+    /// sale that the seller cancelled on the disk that opened it was unpaid then, whenever its order was stamped.
+    pub fn is_late(&self) -> bool {
+        let was_in_error = |end: &SaleEnd| end.follows_stamp && (end.is_disk_replaced || end.may_be_lapse);
+        self.sale_end.as_ref().is_some_and(|end| !was_in_error(end))
+    }
+
     /// A refund to the member is none, nor is a payment to themselves.
     pub fn is_trade(&self) -> bool {
         (self.for_sale.is_some() || self.refund_of.is_none()) && self.taking.payer != self.taking.payee
@@ -268,10 +289,8 @@ impl Till {
             paid.is_recovered = purse.booking_of(held, charter) == Booking::Earlier;
             let is_dated = paid.is_recovered || paid.for_sale.is_none();
             paid.made_on = recovered_from(held).filter(|&date| date > Time::ZERO && is_dated);
-            if let Some(sale) =
-                paid.sale.as_mut().filter(|it| it.was_ended_in_error(held, purse.replaced_at()))
-            {
-                sale.cancelled_at = None;
+            if let Some(end) = &mut paid.sale_end {
+                end.is_disk_replaced = Some(end.opened) < purse.replaced_at();
             }
         }
 
@@ -319,6 +338,29 @@ impl Till {
                 });
         }
         till
+    }
+
+    /// A bill never lapses, so at any age its end was its seller's word.
+    pub fn note_bills(&mut self, bills: &BTreeSet<RequestId>) {
+        let for_bills = self.paid.iter_mut().filter(|it| it.for_id.is_some_and(|id| bills.contains(&id)));
+        for_bills.filter_map(|it| it.sale_end.as_mut()).for_each(|end| end.may_be_lapse = false);
+    }
+
+    /// The takings that were made for this sale, oldest first.
+    fn parts_of(&self, sale: RequestId) -> impl Iterator<Item = &Paid> {
+        self.paid.iter().filter(move |it| it.for_id == Some(sale))
+    }
+
+    /// The payer of each part, and the hundredths of it that count towards the price. A refund reopens no paid sale.
+    pub fn shares_of(&self, sale: RequestId) -> Vec<(MemberId, u64)> {
+        let is_unpaid = self.parts_of(sale).all(|it| it.sale.is_none());
+        let share = |Paid { taking, .. }: &Paid| {
+            let refunds = self.refunds.iter().map(|it| &it.entry);
+            let own = refunds.filter(|it| is_unpaid && (it.customer, it.seq) == (taking.payer, taking.seq));
+            let refunded = own.map(|it| it.amount.hundredths()).sum();
+            (taking.payer, taking.amount.hundredths().saturating_sub(refunded))
+        };
+        self.parts_of(sale).map(share).collect()
     }
 
     /// `takings` are oldest first.
@@ -470,6 +512,7 @@ impl Tie<'_> {
             for_id: sale.map(|sale| sale.id),
             server: sale.and_then(|sale| sale.server.clone()),
             price: sale.map(|sale| sale.amount),
+            sale_end: sale.and_then(|sale| sale.end_before(held, self.settles)),
             is_only_received: self.is_only_received,
             refund_of: memo.and_then(|memo| memo.paid_for.refund_of()),
             payers_note: memo.map(|memo| memo.note.clone()).unwrap_or_default(),

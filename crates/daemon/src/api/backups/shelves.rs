@@ -15,7 +15,7 @@ use harrow_base::RequestId;
 use harrow_base::disk::{Disk, Shelf};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::crossing::Shelved;
-use harrow_node::{Handset, PayError, Payment, Purchase};
+use harrow_node::{Handset, Novelty, PayError, Payment, Purchase};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ use crate::api::account::{is_spent, payments_of};
 use crate::api::forms::{self, SaleForms, State, TillDay};
 use crate::api::handset::retired_key;
 use crate::api::till::{key_is_gone, reading_s};
-use crate::api::{Caller, Household, Problem, Reply};
+use crate::api::{Caller, Household, Problem, Reply, bills};
 use crate::driver::Turn;
 use crate::restore::{knows_everyone, trial_at};
 use crate::traffic::Traffic;
@@ -135,6 +135,7 @@ async fn pay_again(
             if let Some(retired) = retired_key(&turn, own) {
                 return Err(Problem::invalid(retired.to_string()));
             }
+            bills::check_is_open(&turn, id, &purchase, Novelty::MayBeRepeat)?;
             let request = if live.iter().any(|it| it.request == id) { spare_id(id, &purchase) } else { id };
             turn.node.pay_shelved(turn.now, request, shelved).map_err(|error| match error {
                 PayError::NotCaughtUp => Problem(StatusCode::CONFLICT, error.to_string()),

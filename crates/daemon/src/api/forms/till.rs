@@ -292,9 +292,9 @@ impl<'a> SaleForms<'a> {
             price: sale.map(|sale| sale.amount.hundredths()),
             for_sale: paid.for_sale.map(|number| number.0),
             payments: paid.for_id.map(|id| self.payments_for(id)).unwrap_or_default(),
-            owed: if is_settled { 0 } else { price.saturating_sub(held) },
+            owed: if is_settled || paid.is_late() { 0 } else { price.saturating_sub(held) },
             over: held.saturating_sub(price),
-            was_cancelled: sale.is_some_and(|sale| !sale.is_open()),
+            was_cancelled: paid.is_late(),
             server: paid.server.clone(),
             customer: Some(name(self.charter, taking.payer)),
             note: if self.hides_payers_notes {
