@@ -14,7 +14,7 @@ use harrow_charter::{Charter, MemberId};
 use harrow_ledger::wallet::crossing::next_number;
 use harrow_ledger::wallet::restoring::{tenure, titles_of_old_disk};
 use harrow_payments::wallet::restoring as wallet;
-pub use harrow_payments::wallet::restoring::{Placed, has_unpaused_order};
+pub use harrow_payments::wallet::restoring::{Placed, has_unpaused_order, sales_in_doubt};
 use harrow_post::rows as post;
 pub use harrow_post::rows::Spare;
 
@@ -48,10 +48,11 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
     disk.extend(mended.unwrap_or_default());
     if !is_latest || units.contains(&Unit::Texts) {
         post::trim(disk)?;
-    } else if !units.contains(&Unit::Wallet) {
-        // It has forgotten no order and no text, so it starts as after any power cut.
-        return Ok(());
     }
+    if broken.iter().any(|&table| Fate::of(table).is_some_and(|it| it.is_wallets())) {
+        wallet::forget_backups(disk);
+    }
+    // Even the whole of a file's latest commit may be an old copy, and what would show that has gone with the file.
     mark_as_old(disk)
 }
 

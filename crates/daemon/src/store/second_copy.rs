@@ -1,8 +1,8 @@
 //! A handset's waiting texts are nowhere else, so they are kept in a second file too. Two tables of one file would still
 //! share its header and its root.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use harrow_base::disk::{Damaged, Disk};
 use harrow_node::rows::Spare;
@@ -34,6 +34,15 @@ impl SecondCopy {
             }
         }
         Ok(copy)
+    }
+
+    pub fn erase(folder: &Path) -> io::Result<()> {
+        let path = folder.join(FILE);
+        if path.try_exists()? { fs::remove_file(path) } else { Ok(()) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.spare.rows.is_empty()
     }
 
     fn store(&mut self) -> Result<&Store, StoreError> {

@@ -185,11 +185,14 @@ async fn backups_of_a_till_and_a_household_from_each_release_restore_whole() {
                 let answer: Value =
                     exchange.unlock(&handset, member).await.upload("/v1/backup", file.clone()).await.unwrap();
                 // Each is told that the other has a part of it to restore.
-                assert_eq!(
-                    answer["loss"].is_string(),
-                    exchange.is_read_only || members.len() > 1,
-                    "{answer}"
-                );
+                let due = members.iter().find(|&other| other != member).map(|it| {
+                    format!("The backup has texts, payments or audits of {it}. Those were left out: have {it} restore it.")
+                });
+                if exchange.is_read_only {
+                    assert!(answer["loss"].is_string(), "{answer}");
+                } else {
+                    assert_eq!(answer["loss"].as_str(), due.as_deref(), "{archive}");
+                }
             }
             losses.extend(exchange.losses(name, &handset, is_wanted).await);
         }

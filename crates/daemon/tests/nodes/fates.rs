@@ -16,13 +16,13 @@ use harrow_steward::desk::QUEUE;
 use serde_json::{Value, json};
 
 use crate::exchanges::Exchange;
+use crate::repairs::start_damaged;
 use crate::support::{
     FORMATS, folder, freeze, get, handover, join, rows_of, shared_with_ann, start, steward, unpack,
     with_steward,
 };
 
 const PAYMENTS: u8 = 0x20;
-const TITLES: u8 = 0x2e;
 /// What a desk has heard from the relays.
 const HEARD: u8 = 0x73;
 
@@ -99,11 +99,15 @@ async fn lost_stall() -> (Exchange, Vec<u8>, Disk) {
     (Exchange::unpack("16-market"), file, rows_of(&handset.0))
 }
 
-async fn bob_with(exchange: &Exchange, rows: Disk) -> Visit {
-    let folder = exchange.folder("bob");
+fn put_in(folder: &harrow_daemon::Folder, rows: Disk) {
     fs::remove_file(folder.database()).unwrap();
     let writes = Writes(rows.into_iter().map(|(key, row)| (key, Some(row))).collect());
     Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
+}
+
+async fn bob_with(exchange: &Exchange, rows: Disk) -> Visit {
+    let folder = exchange.folder("bob");
+    put_in(&folder, rows);
     exchange.unlock(&start(folder, run_handset).await, "bob").await
 }
 
@@ -202,12 +206,28 @@ async fn a_member_restores_only_their_own_part_of_a_backup_that_both_have_sealed
 }
 
 #[tokio::test]
-async fn a_repair_that_has_lost_nothing_pauses_no_standing_order() {
-    let (_, _, mut rows) = lost_stall().await;
-    let mut kept = Handset::salvage(rows.clone(), &[].into(), true);
-    for table in [STANDING_ORDERS.prefix, TITLES] {
-        assert_eq!(kept.take_table(table), rows.take_table(table));
-    }
+async fn an_old_copy_that_is_mended_with_nothing_lost_has_its_standing_order_paused_and_says_so() {
+    let (exchange, _, rows) = lost_stall().await;
+    let folder = exchange.folder("bob");
+    put_in(&folder, rows);
+    let bob = exchange.unlock(&start_damaged(folder).await, "bob").await;
+    let loss = bob.get::<Value>("/v1/account").await.unwrap()["loss"].to_string();
+    assert!(loss.contains("nothing lost") && loss.contains("Standing orders are paused"), "{loss}");
+    assert_eq!(plans(&bob).await, json!([true, 3000, "eve"]));
+}
+
+#[tokio::test]
+async fn the_backup_that_a_handset_began_as_brings_back_an_order_that_a_repair_has_lost() {
+    let (exchange, file, _) = lost_stall().await;
+    let bob = bob_with(&exchange, Disk::new()).await;
+    bob.upload::<Value>("/v1/backup", file.clone()).await.unwrap();
+    bob.post::<Value>("/v1/sales", &json!({ "id": 900_003, "amount": 5 })).await.unwrap();
+    let mut rows = rows_of(&exchange.folder("bob"));
+    assert!(!rows.take_table(STANDING_ORDERS.prefix).is_empty());
+    let repaired = Exchange::unpack("16-market");
+    let bob = bob_with(&repaired, Handset::salvage(rows, &[STANDING_ORDERS.prefix].into(), true)).await;
+    bob.upload::<Value>("/v1/backup", file).await.unwrap();
+    assert_eq!(plans(&bob).await, json!([true, 3000, "eve"]));
 }
 
 #[tokio::test]

@@ -19,7 +19,7 @@ use crate::support::{
 };
 
 /// With one bit of its database flipped.
-async fn start_damaged(folder: Folder) -> Client {
+pub async fn start_damaged(folder: Folder) -> Client {
     let mut file = fs::read(folder.database()).unwrap();
     file[0] ^= 1;
     fs::write(folder.database(), file).unwrap();
@@ -288,5 +288,23 @@ async fn no_waiting_text_is_lost_with_any_one_page_of_either_file() {
             fs::write(damaged.path().join(name), ruined.0).unwrap();
             assert_eq!(waiting(&start_mending(damaged).await).await, written, "{name} at {page}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_waiting_text_outlasts_a_missing_database_unless_that_was_erased() {
+    let valley = unpack("1");
+    let sound = folder(&valley, "payee");
+    let text = serde_json::json!({ "id": 70, "recipient": "Ada", "body": "Still waiting" });
+    start(sound.clone(), run_handset).await.post::<serde_json::Value>("/v1/texts", &text).await.unwrap();
+    let second_copy = Snapshot::take(&sound.path().join("waiting.redb")).unwrap().0;
+    for is_erased in [false, true] {
+        let copy = unpack("1");
+        let folder = folder(&copy, "payee");
+        fs::write(folder.path().join("waiting.redb"), &second_copy).unwrap();
+        if is_erased { Store::erase(&folder) } else { fs::remove_file(folder.database()) }.unwrap();
+        let bruno = start_mending(folder).await;
+        assert_eq!(get(&bruno, "/v1/texts").await.to_string().contains("Still waiting"), !is_erased);
+        assert_eq!(bruno.status().await.unwrap().troubles.concat().contains("may be lost"), !is_erased);
     }
 }

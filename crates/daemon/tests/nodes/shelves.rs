@@ -65,6 +65,24 @@ async fn a_backup_is_shelved_for_the_member_who_has_keyed_something_in_and_live_
 }
 
 #[tokio::test]
+async fn a_backup_is_live_for_a_member_who_has_only_written_a_text_and_the_text_is_kept() {
+    let exchange = Exchange::unpack("15-market");
+    let ((farm, file), shown) = (emptied(&exchange, "farm").await, &exchange.shown["handsets"]["farm"]);
+    let eve = exchange.unlock(&farm, "eve").await;
+    let text = json!({ "id": 900_001, "sender": "eve", "recipient": "bob", "body": "I am back" });
+    eve.post::<Value>("/v1/texts", &text).await.unwrap();
+    for name in shown.as_object().unwrap().keys() {
+        let member = exchange.unlock(&farm, name).await;
+        let answer: Value = member.upload("/v1/backup", file.clone()).await.unwrap();
+        assert!(!answer["loss"].to_string().contains("shelf"), "{answer}");
+        assert_eq!(sums(&get(&member, "/v1/statement").await), sums(&shown[name]["statement"]));
+        assert_eq!(get(&member, "/v1/shelves").await, json!([]));
+    }
+    let texts = get(&exchange.unlock(&farm, "eve").await, "/v1/texts").await;
+    assert!(texts.as_array().unwrap().iter().any(|it| it["body"] == "I am back"), "{texts}");
+}
+
+#[tokio::test]
 async fn a_shelved_till_is_in_no_live_total_never_changes_and_goes_into_later_backups() {
     let exchange = Exchange::unpack("15-market");
     let ((handset, file), saved) =

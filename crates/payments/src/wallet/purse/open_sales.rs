@@ -1,7 +1,7 @@
 //! The sales and bills that outlast their wallet, when that is damaged or put on a shelf.
 //!
 //! An order bears its sale's number, which no other sale has. So any disk can tell from the certificates whether the sale is paid,
-//! and a till that may lack some says that it cannot tell.
+//! and a till that may lack some says that it cannot tell. The exception is a sale with a refunded part: see [`sales_in_doubt`].
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -35,9 +35,34 @@ fn unpaid(rows: &Disk) -> Vec<Sale> {
     sales.filter(|sale| sale.is_open() && sale.number.is_unique() && !is_paid(sale)).collect()
 }
 
+/// The sales that no other wallet can judge, since only this one's ticks say whether a part was refunded before the last came.
+/// A damaged wallet may have lost the refund, so parts that add up to the price are enough.
+pub fn sales_in_doubt(rows: &Disk) -> BTreeSet<RequestId> {
+    let purchases = restoring::requests(rows).unwrap_or_default().into_values().map(|it| it.purchase);
+    let refunded: BTreeSet<_> =
+        purchases.filter_map(|it| Some((it.payer, it.payee, it.paid_for.refund_of()?))).collect();
+    let mut parts = BTreeMap::<_, (i128, bool)>::new();
+    for ((seller, ..), link) in LINKS.rows(rows).flatten().filter(|(_, link)| link.certified.is_some()) {
+        let (sum, has_refund) = parts.entry((seller, link.sale())).or_default();
+        *sum += link.order.amount();
+        *has_refund |= refunded.contains(&(seller, link.order.payer, link.order.seq));
+    }
+    let is_in_doubt = |sale: &Sale| {
+        let parts = parts.get(&(sale.seller, Some(sale.number)));
+        parts.is_some_and(|&(sum, has_refund)| has_refund || sum >= sale.amount.into())
+    };
+    unpaid(rows).into_iter().filter(is_in_doubt).map(|sale| sale.id).collect()
+}
+
+/// The unpaid sales that any wallet can judge.
+fn crossing(rows: &Disk) -> Vec<Sale> {
+    let in_doubt = sales_in_doubt(rows);
+    unpaid(rows).into_iter().filter(|sale| !in_doubt.contains(&sale.id)).collect()
+}
+
 /// Leaves only the unpaid sales of a damaged disk. Any other would seem unpaid if its taking were lost.
 pub(super) fn salvage(rows: &mut Disk) {
-    let kept = unpaid(rows);
+    let kept = crossing(rows);
     rows.take_table(SALES.prefix);
     kept.iter().for_each(|sale| SALES.insert(rows, &sale.id, sale));
 }
@@ -54,7 +79,7 @@ pub(super) fn carry(
     let numbers = BTreeSet::from_iter(own.values().map(|sale| sale.number));
     let (takings, links) = (restoring::takings(live)?, LINKS.load::<Vec<_>>(live)?);
     let (bills, next) = (BILLS.load::<BTreeMap<_, _>>(other)?, Ticker::load(member, live)?.next);
-    for sale in unpaid(other).into_iter().filter(|sale| !numbers.contains(&sale.number)) {
+    for sale in crossing(other).into_iter().filter(|sale| !numbers.contains(&sale.number)) {
         // Two disks' ticks need not agree. It must come before all that this one has heard since it was opened.
         let since = takings.values().filter(|it| sale.opened_on <= Some(it.stamp.time() + STAMP_LEAD_MAX));
         let named = links.iter().filter(|(_, link)| link.sale() == Some(sale.number));

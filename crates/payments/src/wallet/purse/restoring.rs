@@ -14,6 +14,7 @@ use harrow_ledger::wallet::{Payer, restoring};
 
 use super::day::restoring::{self as days, Later};
 use super::open_sales;
+pub use super::open_sales::sales_in_doubt;
 use crate::wallet::links::LINKS;
 use crate::wallet::pairing::SALES;
 use crate::wallet::suspicion::Suspicion;
@@ -54,6 +55,11 @@ pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     writes.apply_to(disk);
     pause_all(disk);
     Ok(())
+}
+
+/// For wallets that may have lost some of what their backups brought, so that the same backups can bring it again.
+pub fn forget_backups(disk: &mut Disk) {
+    disk.take_table(RESTORED_FROM.prefix);
 }
 
 /// The member to whom a row of the wallet's or the till's belongs. But for requests and sales, every key begins with its

@@ -3,10 +3,10 @@
 use harrow_base::RequestId;
 use harrow_payments::wallet::SaleTerms;
 use harrow_payments::wallet::pairing::Sale;
-use harrow_payments::wallet::restoring::{Placed, salvage};
+use harrow_payments::wallet::restoring::{Placed, sales_in_doubt, salvage};
 use itertools::iproduct;
 
-use super::backups::{PRICE, State, pay_for, replace_handset, save, states};
+use super::backups::{PRICE, State, pay_for, refund_first, replace_handset, save, states};
 use super::books::stall;
 use super::shelves::add_backup;
 use crate::exchange::*;
@@ -62,5 +62,36 @@ fn a_repair_keeps_an_open_sale_and_shows_no_paid_one_as_waiting() {
         assert_eq!(states(&mut exchange)[&2], State::Waiting);
         pay_for(&mut exchange, CAT, &sales[1], PRICE);
         assert!(states(&mut exchange).values().all(|&it| it == State::Paid));
+    }
+}
+
+/// It is paid if the refund came after the last part, and owed if not. Only the wallet that saw both can tell.
+#[test]
+fn a_sale_with_a_refunded_part_is_judged_by_no_other_wallet() {
+    for (is_refund_last, is_repair) in iproduct!([false, true], [false, true]) {
+        println!("refund last: {is_refund_last}, repair: {is_repair}");
+        let mut exchange = stall();
+        let sales = [1, 2].map(|id| sell(&mut exchange, id));
+        pay_for(&mut exchange, ANN, &sales[0], 3);
+        for is_refund in [!is_refund_last, is_refund_last] {
+            if is_refund {
+                refund_first(&mut exchange, 3);
+            } else {
+                pay_for(&mut exchange, ANN, &sales[0], PRICE - 3);
+            }
+        }
+        assert_eq!(states(&mut exchange)[&1], if is_refund_last { State::Paid } else { State::Waiting });
+        let mut rows = exchange.copy_disk(BEN);
+        assert_eq!(sales_in_doubt(&rows), [RequestId(1)].into());
+        if is_repair {
+            rows.take_table(0x20);
+            exchange.restart_from(handset(BEN), noticed(salvage(rows).unwrap()));
+        } else {
+            replace_handset(&mut exchange, 0);
+            exchange.pay(BEN, CAT, 1);
+            assert!(matches!(add_backup(&mut exchange, rows), Placed::Shelved(_)));
+        }
+        exchange.settle();
+        assert_eq!(states(&mut exchange), [(2, State::Waiting)].into());
     }
 }
