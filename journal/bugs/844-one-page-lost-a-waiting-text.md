@@ -19,3 +19,7 @@ A second synced commit when a text is written or ends. No airtime.
 
 ## What is left
 If both files lose the same text its words are gone, and the rest of its life's run is given up unless a backup is restored first.
+
+## Review
+A model, testing texts, removed `node.redb`. The handset made a new one, erased the sound second copy and said nothing. A missing database beside waiting texts is now mended as an empty file is (`a_waiting_text_outlasts_a_missing_database_unless_that_was_erased`).
+Where Harrow itself empties a folder, it removes both files. The errors that say to move `node.redb` away do not yet name the second.

@@ -16,3 +16,6 @@ What a repair has kept does not count as keyed in, so a backup still becomes liv
 **Cost.** No airtime. Standing orders are paused after a repair of the wallet.
 
 **Left.** A damaged wallet still loses its waiting payments and the notes of paid sales, and says so.
+
+**Review.** A model, testing backups, found that the backup which a handset had been recovered from brought no lost order back: the repair had kept `RESTORED_FROM`. Damage to any table of the wallet now forgets it (`the_backup_that_a_handset_began_as_brings_back_an_order_that_a_repair_has_lost`). A backup that is already on a shelf still crosses only once (by reading).
+A bill with a refunded part was misjudged after a repair, as in [861](861-a-shelved-backup-hid-orders-and-bills.md). It is now dropped, and the notice says that bills may be lost.

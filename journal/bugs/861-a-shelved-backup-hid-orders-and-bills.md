@@ -17,3 +17,7 @@ It is placed before all that the live disk has heard since it was opened, since 
 
 **Left.** A sale with a number from before 0.5.0 stays on the shelf, since another sale may have that number.
 With no backup, orders and bills are gone, and the recovery says so. The witnesses' history cannot give an order back: an instalment's mark is a hash that takes its note, and nothing says its day, its end or whether it was stopped. They would have to be stored in the ward.
+
+**Review.** A model, testing backups, found a bill called paid with 10.00 owed, and a paid one owed again. Certificates do not say whether a part was refunded before the last came: only the ticks that stay on the shelf do.
+A sale with a refunded part no longer crosses, and the member is told. Nor does one whose parts add up to its price, since a damaged wallet may have lost the refund (`a_sale_with_a_refunded_part_is_judged_by_no_other_wallet`). The cost is that such a bill, if still owed, must be sent again.
+Still open: a backup that 0.6.0 had restored is not recognised after the upgrade, since its id is a hash of the migrated rows, and a shelf that 0.6.0 made gives up no orders or bills.
