@@ -231,7 +231,7 @@ impl Keeper {
                 self.cursor = snapshot.open()?.last_notice();
             }
             Step::Wipe => {
-                remove(harrow_daemon::Store::erase(folder)).and_then(|()| sync_parent(&folder.database()))?
+                remove(harrow_daemon::Store::erase(&folder)).and_then(|()| sync_parent(&folder.database()))?
             }
             Step::Destroy => {
                 remove(fs::remove_dir_all(folder.path())).and_then(|()| sync_parent(folder.path()))?;

@@ -35,7 +35,7 @@ fn a_lost_handset_that_comes_back_stands_down_until_its_member_takes_the_account
     demo.mischief("kill", ada);
     fs::rename(&folder, &drawer).unwrap();
     succeeds(Command::new("cp").arg("-a").args([&drawer, &folder]));
-    fs::remove_file(folder.join("node.redb")).unwrap();
+    harrow_daemon::Store::erase(&harrow_daemon::Folder::at(&folder)).unwrap();
     // The relays forget their copies of the text.
     for relay in nodes.iter().filter(|it| it["members"].get(0).is_none()).map(name) {
         ["kill", "start"].into_iter().for_each(|what| demo.mischief(what, &relay));
