@@ -15,7 +15,7 @@ Even then its page queued behind the desk's proposals, and a dry relay on the wa
 ## Fix
 - The desk sends a [hold](../../docs/amendments.md#holds) as the curb is keyed in. The rule is in `ledger/src/witness/holds.rs`: a witness abstains until the log's next word on the member, or for two days of its own running time.
 - Holds and urgent pages of curbs go as `Class::Sync`, which passes all else in the desk's radio and in each relay, and may use a relay's last airtime.
-- Reports list a relay's holds, at one byte when there are none, and a desk makes again a curb that three witnesses hold and its log lacks. Without that, 813274 lost the freeze with the desk's queue: the hold stood, and the thaw was refused as no change.
+- Reports list a relay's holds, at one byte when there are none, and a desk takes a thaw of a member whom three witnesses hold, though its log lacks the freeze. Without that, 813274 lost the freeze with the desk's queue: the hold stood, and the thaw was refused as no change.
 - What the desk's radio repeats for want of an ack counts against `RoutineBudget`.
 
 A hold names the last amendment on its member, and not its own number, since a desk that is lost with its queue leaves that number to another change. A witness keeps each serial that has renewed a hold, on its disk, since its replay window is forgotten at a restart.
@@ -35,5 +35,12 @@ Seven questions of about 20 bytes and their answers for each urgent curb, and on
 ## What is left
 - A hold cannot reach a ward that is cut off, and a desk that has just started takes no freeze until it has heard five seats.
 - Of a sheet of lower limits, most have no hold.
-- If the desk is lost with the curb and no other is set up, the member's payments are pending for two days, and nothing tells them why.
+- If the desk is lost with the curb, the member's payments are pending for two days or until a thaw, and nothing tells them or the steward why. Then a thief can pay, unless the steward has keyed the curb in again.
 - A witness that is wiped has no hold until the next renewal, within six hours.
+
+## Review
+At first the next desk made a lost curb again by itself. That put changes in the log which nobody had asked that desk for, and failed `more_than_a_page_of_lost_curbs…` and `a_blank_desk_that_proceeds_signs_over_no_amendment…`.
+A model, testing the ledger, found two more faults, both because a hold named a number of the lost draft. If that was high, no thaw ended the hold, and each was followed by a new freeze. If it was low, the remaking of a lost limit ended the hold of the freeze behind it.
+The remaking is undone. Only the steward's thaw makes the desk act on reported holds: it first adds freezes and thaws until the log has passed the hold's number. That costs about one amendment for each that was lost ahead of the member's last, so hundreds behind a lost sheet. A lost limit that the steward keys in again can still end the hold of the freeze behind it.
+A hold that counts its member's amendments mends both, and was tried. Its other bytes sent `--steward --cold --marks` 289 another way, on which a recovered desk was still not ready after 90 minutes and the valley never settled. There was no time to find out why, so that stall is open and the count was not kept.
+The tests are `one_thaw_ends_the_hold_of_a_lost_freeze…` and `the_next_desk_does_not_of_itself_end_the_hold…`. The test of the remaking gave way to `a_freeze_that_is_lost_undecided_with_the_desk_outlasts_its_hold`, which is expected to fail.

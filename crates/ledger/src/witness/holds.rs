@@ -43,7 +43,7 @@ pub enum Ban {
 }
 
 impl Hold {
-    pub fn is_overtaken(&self, charter: &Charter) -> bool {
+    fn is_overtaken(&self, charter: &Charter) -> bool {
         charter.last_word_on(self.member, charter.edition()) > self.after
     }
 }

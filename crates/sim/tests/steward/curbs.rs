@@ -87,12 +87,16 @@ impl SignUpDay {
         [(10, copy)].into_iter().chain(times.into_iter().map(steal)).collect()
     }
 
+    /// The seats of the steward's ward that are not the member's witnesses.
+    fn other_deciders(&self) -> Vec<RelayId> {
+        let deciders = self.founded.charter.witnesses(STEWARD).iter().copied();
+        deciders.filter(|it| !self.seats().contains(it)).collect()
+    }
+
     /// Which payments arrive, while three seats of the steward's ward are dead and so the curb is never decided.
     fn paid_while_undecided(&self, curb: Change, events: Vec<(u64, Verb)>) -> Vec<bool> {
         let (charter, end) = (&self.founded.charter, events.iter().map(|it| it.0).max().unwrap() + HOUR);
-        let deciders = Vec::from_iter(
-            charter.witnesses(STEWARD).iter().copied().filter(|it| !self.seats().contains(it)),
-        );
+        let deciders = self.other_deciders();
         let scenario =
             self.scenario(deaths(self.curbed_at - 1200, &deciders[..3], charter).into_iter().chain(events));
         let mut simulation = play(&scenario, &self.tasks(&scenario, [(self.curbed_at, curb)]), end);
@@ -167,18 +171,49 @@ fn the_desk_renews_a_hold_for_as_long_as_its_curb_waits_though_it_restarts() {
     assert_eq!(day.paid_while_undecided(day.freeze(true), events), [true, false]);
 }
 
-#[test]
-fn a_freeze_that_is_lost_undecided_with_the_desk_is_made_again_by_the_next() {
-    let day = SignUpDay::new(18, 0);
+/// Whether a payment arrives that is made so long after a freeze, which is lost undecided with the desk behind the `lost`
+/// changes. The next desk makes the `later` ones, so many hours after the freeze.
+fn is_paid_after_a_lost_freeze(
+    day: &SignUpDay,
+    lost: &[Change],
+    later: &[(u64, Change)],
+    hours: u64,
+) -> bool {
     let (charter, at) = (&day.founded.charter, day.curbed_at);
-    let deciders = &charter.witnesses(STEWARD)[..3];
+    let deciders = &day.other_deciders()[..3];
     let back = deciders.iter().map(|&it| (at + HOUR, Verb::On { node: charter.relay_name(it).into() }));
-    let scenario =
-        day.scenario(deaths(at - 600, deciders, charter).into_iter().chain(lose_desk(at + 600)).chain(back));
-    // The limit is proposed first, so no seat has the text of the freeze.
-    let changes = [(at, Change::Limit { member: STEWARD, limit: Amount::ZERO }), (at + 5, day.freeze(true))];
-    let simulation = play(&scenario, &day.tasks(&scenario, changes), at + 6 * HOUR);
-    assert!(handset(&scenario, &simulation, STEWARD).charter().is_frozen(day.far));
+    let faults = deaths(at - 600, deciders, charter).into_iter().chain(lose_desk(at + 600)).chain(back);
+    let scenario = day.scenario(faults.chain([(at + hours * HOUR, pay(1, day.far, STEWARD, 1000))]));
+    // The limit is proposed first, so no seat has the text of the rest.
+    let first = Change::Limit { member: STEWARD, limit: Amount::ZERO };
+    let lost = (at..).step_by(5).zip([first].into_iter().chain(lost.to_vec()).chain([day.freeze(true)]));
+    let later = later.iter().map(|(hours, change)| (at + hours * HOUR, change.clone()));
+    let tasks = day.tasks(&scenario, lost.chain(later));
+    let run = play(&scenario, &tasks, at + (hours + 2) * HOUR).take_stock();
+    Fates::of(&scenario, &run.record).payments[0].arrived.is_some()
+}
+
+#[test]
+fn one_thaw_ends_the_hold_of_a_lost_freeze_however_many_changes_were_lost_with_it() {
+    let day = SignUpDay::new(40, 0);
+    [0, 1, 4].into_par_iter().for_each(|count| {
+        let lost = Vec::from_iter((0..count).map(|n| day.limit(6000 + n)));
+        assert!(!is_paid_after_a_lost_freeze(&day, &lost, &[], 8), "no hold behind {count}");
+        assert!(is_paid_after_a_lost_freeze(&day, &lost, &[(6, day.freeze(false))], 8), "behind {count}");
+    });
+}
+
+#[test]
+fn the_next_desk_does_not_of_itself_end_the_hold_of_a_freeze_that_was_lost_behind_a_limit() {
+    let day = SignUpDay::new(40, 0);
+    let others = Change::Limit { member: STEWARD, limit: 300.try_into().unwrap() };
+    assert!(!is_paid_after_a_lost_freeze(&day, &[day.limit(4000)], &[(2, others)], 8));
+}
+
+#[test]
+#[should_panic(expected = "the freeze is forgotten")]
+fn a_freeze_that_is_lost_undecided_with_the_desk_outlasts_its_hold() {
+    assert!(!is_paid_after_a_lost_freeze(&SignUpDay::new(40, 0), &[], &[], 52), "the freeze is forgotten");
 }
 
 #[test]

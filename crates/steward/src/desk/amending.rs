@@ -62,6 +62,24 @@ impl Desk {
                 None => TaskError::CatchingUp,
             });
         }
+        if let Change::Freeze { member, is_frozen: false } = change {
+            self.make_up_for_lost_words(turn, member)?;
+        }
+        self.judge(turn, change)
+    }
+
+    /// Only the log can end a hold. So ahead of a thaw, freezes and thaws take the numbers that were lost.
+    fn make_up_for_lost_words(&mut self, turn: &mut Turn, member: MemberId) -> Result<(), TaskError> {
+        while self.holds.outlasts_thaw(member, self.draft(turn.charter)) {
+            tracing::warn!(?member, "ending a hold whose curb was lost with a desk");
+            let is_frozen = !self.draft(turn.charter).is_frozen(member);
+            self.judge(turn, Change::Freeze { member, is_frozen })?;
+        }
+        Ok(())
+    }
+
+    /// Queues the change unless something stands in its way.
+    fn judge(&mut self, turn: &mut Turn, change: Change) -> Result<(), TaskError> {
         let draft = self.queue.draft(turn.charter);
         let try_out =
             || draft.amended(&Amendment::sign(change.clone(), &self.asker.secret, draft), turn.verifier);
@@ -130,7 +148,7 @@ impl Desk {
         self.holds.handle_timeout(turn, &mut self.asker, &mut reader.gossip.budget);
         let amendment = self.advance(turn, reader).or_else(|| {
             let change = self.own_change(turn.charter)?;
-            // A takeover can be refused, by a charter that has since given its key to another. It is then given up.
+            // Only a takeover can be refused, by a charter that has since given its key to another. It is then given up.
             self.is_taking_over &= self.enqueue(turn, change).is_ok();
             self.advance(turn, reader)
         })?;
@@ -158,17 +176,15 @@ impl Desk {
         )
     }
 
-    /// What the desk has to do of its own accord: to take over, to dismiss a deputy who may no longer act, to make a lost curb again, or to record
+    /// What the desk has to do of its own accord: to take over, to dismiss a deputy who may no longer act, or to record
     /// that a member who is at zero has left.
-    fn own_change(&mut self, charter: &Charter) -> Option<Change> {
+    fn own_change(&self, charter: &Charter) -> Option<Change> {
         if !self.proposer.is_level() || !self.queue.waiting().is_empty() {
             None
         } else if !self.is_in_office() {
             charter.deputy().filter(|_| self.is_taking_over).cloned().map(Change::HandOver)
         } else if charter.is_deputy_in_doubt() {
             Some(Change::Deputy(None))
-        } else if let Some(curb) = self.holds.take_lost_curb(charter) {
-            Some(curb)
         } else {
             let (member, _) = charter.leavers().find(|&(member, _)| self.may_go(member, charter))?;
             Some(Change::Membership { member, membership: Membership::Left })

@@ -5,7 +5,7 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::stewardship::{Amendment, Change, Membership};
+use harrow_charter::stewardship::Amendment;
 use harrow_charter::{Charter, Class, MemberId, QUORUM, RelayId, SEATS};
 use harrow_ledger::witness::{Ban, Hold};
 use harrow_payments::Turn;
@@ -69,25 +69,18 @@ impl Holds {
         self.reported.retain(|_, it| !it.is_empty());
     }
 
-    /// While the queue is empty: a curb that an earlier desk took and never got decided. One of three witnesses is honest.
-    /// A move is made a freeze, since only the member's words can sign it.
-    pub fn take_lost_curb(&mut self, charter: &Charter) -> Option<Change> {
-        let is_lost = |hold: &&Hold| {
-            let has_reported = |seat: &&RelayId| self.reported.get(seat).is_some_and(|it| it.contains(hold));
-            charter.is_member(hold.member)
-                && charter.witnesses(hold.member).iter().filter(has_reported).count() > SEATS - QUORUM
-                && !hold.is_overtaken(charter)
-        };
-        let hold @ Hold { member, ban, .. } = *self.reported.values().flatten().find(is_lost)?;
-        self.reported.values_mut().for_each(|it| it.retain(|other| *other != hold));
-        tracing::warn!(?hold, "making again a curb that an earlier desk has lost");
-        match ban {
-            Ban::Paying => Some(Change::Freeze { member, is_frozen: true }),
-            Ban::PayingBeyond(limit) => {
-                (limit < charter.credit_limit(member)).then_some(Change::Limit { member, limit })
-            }
-            Ban::PayingAndBeingPaid => Some(Change::Membership { member, membership: Membership::Leaving }),
+    /// Whether a hold on the member, whose curb was lost with a desk, would still stand if the steward thawed them now.
+    /// One of three witnesses is honest.
+    pub fn outlasts_thaw(&self, member: MemberId, draft: &Charter) -> bool {
+        if !draft.is_member(member) {
+            return false;
         }
+        // The charter takes no thaw of an account that is not frozen.
+        let edition = draft.edition();
+        let word = if draft.is_frozen(member) { edition + 1 } else { draft.last_word_on(member, edition) };
+        let reports = draft.witnesses(member).iter().filter_map(|seat| self.reported.get(seat));
+        let holders = reports.filter(|holds| holds.iter().any(|it| it.member == member && it.after >= word));
+        holders.count() > SEATS - QUORUM
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker, budget: &mut RoutineBudget) {
