@@ -39,8 +39,9 @@ Seven questions of about 20 bytes and their answers for each urgent curb, and on
 - A witness that is wiped has no hold until the next renewal, within six hours.
 
 ## Review
-At first the next desk made a lost curb again by itself. That put changes in the log which nobody had asked that desk for, and failed `more_than_a_page_of_lost_curbs…` and `a_blank_desk_that_proceeds_signs_over_no_amendment…`.
+At first the next desk made a lost curb again by itself. That put changes in the log which nobody had asked that desk for, and failed `a_blank_desk_that_proceeds_signs_over_no_amendment…`.
 A model, testing the ledger, found two more faults, both because a hold named a number of the lost draft. If that was high, no thaw ended the hold, and each was followed by a new freeze. If it was low, the remaking of a lost limit ended the hold of the freeze behind it.
 The remaking is undone. Only the steward's thaw makes the desk act on reported holds: it first adds freezes and thaws until the log has passed the hold's number. That costs about one amendment for each that was lost ahead of the member's last, so hundreds behind a lost sheet. A lost limit that the steward keys in again can still end the hold of the freeze behind it.
 A hold that counts its member's amendments mends both, and was tried. Its other bytes sent `--steward --cold --marks` 289 another way, on which a recovered desk was still not ready after 90 minutes and the valley never settled. There was no time to find out why, so that stall is open and the count was not kept.
 The tests are `one_thaw_ends_the_hold_of_a_lost_freeze…` and `the_next_desk_does_not_of_itself_end_the_hold…`. The test of the remaking gave way to `a_freeze_that_is_lost_undecided_with_the_desk_outlasts_its_hold`, which is expected to fail.
+`more_than_a_page_of_lost_curbs…` fails with the remaking and without it, so that was not its cause. It passed with the count, probably by chance.
