@@ -52,6 +52,11 @@ Each way out gives up a premise.
 
 `a_payment_outlives_its_payees_handset_though_one_of_its_voters_reports_a_rival` plays A, and is expected to fail.
 
+### A second reading
+A model found no way round the claim as it stands, where an order may spend all its room. It corrected two of the ways out, on paper. Neither is built, so the bug is open and not a limit.
+- To pay both need not break the limit, if an order of one round may spend only half the room. At most two orders can have three reports, so both fit.
+- Six votes do end the ambiguity, since four honest reporters leave a rival five votes at most. Six in one round, with prevotes where only five seats answer, costs a healthy ward no second round.
+
 ## Costs
 - By count, a stuck number takes one question and six answers, the same again for the promises, and a ballot's two laps. A number with one or two votes, or a split, is asked about at each nudge of each voter, which backs off to six hours.
 - **A thief's order with three votes is paid unasked.** The thief could have had that by opening a round. So a freeze that three or four witnesses hold only delays a payment, and one that five hold stops it. With four votes beside one wiped seat, the ward holds just what it would after a completed payment.

@@ -23,3 +23,4 @@
 In the third the first voter's date is hours ahead, so the stamp lies after the wipe. A seat's address is only a claim, so a member with altered firmware can use up a seat's ration, as they could already claim three starts.
 
 **Review.** A model, attacking the fix on real processes, wiped one relay and restarted it three times before it could wake. That spent its ration, and it did not vote for six hours. This is open, with an expected failure. To save the name would mend it, but an old image could then bring back a name that the peers have already fenced. The fix stays, since the old bug certified a number twice.
+The same model saw a market with ten wipes certify 17 and 37 payments in two runs, where 0.6.0 certified 54. The machine was busy, and both wiped relays had passed their ration.
