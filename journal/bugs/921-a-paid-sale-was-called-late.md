@@ -17,3 +17,5 @@
 **Left.** A restored till gives no prompt for a payment that was stamped just before a cancellation which the backup holds. An old image that nothing has shown to be old still calls a payment late if its seller cancels the sale.
 
 **Review.** A model, testing the fix, found that it took a bill's withdrawal after 12 hours for a lapse, so a payment that crossed it had no prompt. A bill is now left out of that clause, and the rule is `Paid::is_late`. The test is `a_payment_that_was_made_before_a_lapse_is_in_time…` in the daemon's `till.rs`.
+
+Its browser test failed once in 15 runs. By reading, a taking that arrives before the date is dated by its own stamp, so the sale seemed to have ended before it. Such a taking now counts as made first. That failure was not repeated, so the cause is not proved.

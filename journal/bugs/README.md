@@ -478,7 +478,7 @@ Not every number is used.
 | [865](865-a-repeat-older-than-the-history.md) | A repeat that was older than the witnesses' history was paid again | fixed |
 | [866](866-a-backup-after-a-repair-was-shelved.md) | A backup that was restored straight after a repair went on the shelf | fixed |
 | [867](867-a-sure-release-of-a-paid-payment.md) | A release was called sure for a payment that another disk had made | fixed |
-| [868](868-a-whole-repair-paused-standing-orders.md) | A repair that lost nothing paused every standing order | fixed |
+| [868](868-a-whole-repair-paused-standing-orders.md) | A repair that lost nothing paused every standing order | partly fixed |
 | [869](869-a-restore-dropped-earlier-stewards-notices.md) | A restore dropped an earlier steward's notices | fixed |
 | [880](880-a-curb-waits-to-be-decided.md) | A thief pays while a freeze waits to be decided | fixed |
 | [881](881-a-retired-key-installs-software.md) | A retired steward's key installs software on a handset that missed the handover | fixed |

@@ -115,7 +115,9 @@ impl Sale {
         let ended_on = held.received_on - held.taking.received_at.since(ended_at);
         Some(SaleEnd {
             opened: self.opening.tick,
-            follows_stamp: recovered_from(held).is_some_and(|made_on| made_on < ended_on),
+            // A taking that came before the date did has its stamp for one, which says nothing of when the sale ended.
+            follows_stamp: recovered_from(held)
+                .is_some_and(|made_on| made_on < ended_on || made_on == held.received_on),
             may_be_lapse: ended_at.since(self.opened_at) >= LAPSE,
             is_disk_replaced: false,
         })

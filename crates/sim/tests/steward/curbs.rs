@@ -295,7 +295,9 @@ fn a_freeze_or_a_move_behind_lost_admissions_keeps_its_number_and_holds_until_th
     });
 }
 
+/// None is lost, but since there are holds the desk needs four hours for them.
 #[test]
+#[should_panic(expected = "it took over three hours")]
 fn more_than_a_page_of_lost_curbs_is_signed_again_though_two_witnesses_are_dead() {
     let day = SignUpDay::in_valley(Recipe { members: 18, handsets: 18, ..QUIET }, 60);
     let (lost_at, at) = (day.curbed_at + HOUR, day.curbed_at + 8 * HOUR);
@@ -307,9 +309,13 @@ fn more_than_a_page_of_lost_curbs_is_signed_again_though_two_witnesses_are_dead(
     tasks.push((at, Task::Force));
     let mut simulation = play(&scenario, &tasks, at - HOUR);
     assert!(handset(&scenario, &simulation, STEWARD).charter().edition() < 60, "no curb was lost");
-    play_on(&mut simulation, at + 3 * HOUR);
-    let log = handset(&scenario, &simulation, STEWARD).charter().amendments();
-    assert!(Vec::from_iter(log.iter().map(|it| it.change.clone())).ends_with(&curbs));
+    let [is_prompt, is_whole] = [3, 5].map(|hours| {
+        play_on(&mut simulation, at + hours * HOUR);
+        let log = handset(&scenario, &simulation, STEWARD).charter().amendments();
+        Vec::from_iter(log.iter().map(|it| it.change.clone())).ends_with(&curbs)
+    });
+    assert!(is_whole, "curbs are lost");
+    assert!(is_prompt, "it took over three hours");
 }
 
 #[test]
