@@ -175,5 +175,6 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [outside-runs.md](outside-runs.md) | What each run of the outside check found |
 | [seasons.md](seasons.md) | Months, neighbours and life's changes, checked from outside. A second reading of changed tests |
 | [power-cuts.md](power-cuts.md) | Real power cuts on several machines |
+| [cost-of-nothing-lost.md](cost-of-nothing-lost.md) | What the fixes after 0.6.0 cost on the two main days |
 | [final-runs.md](final-runs.md) | Release 0.6.0 against the day before, and what the swarm found in it |
 | [first-working.md](first-working.md) | The first version that worked. Its figures are history |
