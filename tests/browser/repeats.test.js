@@ -57,11 +57,15 @@ test("a request whose answer was lost is held when it is made again after anothe
   await deskIsReady(valley);
   const sam = await valley.open("Sam", "notices", "/site/steward/");
   const broadcast = (words) => sam.getByLabel("Notice").fill(words).then(() => press(sam, "Broadcast"));
+  // The desk takes no notice while the last is leaving.
+  const haveLeft = (count) => expect(sam.getByText("Sent", { exact: true })).toHaveCount(count);
   await loseAnswer(sam, "/v1/steward/notice");
   await broadcast("Market moved to Friday");
   await expect(problem(sam)).toContainText("safe to try again");
+  await haveLeft(1);
   await broadcast("Bring bags");
   await expect(sam.getByLabel("Notice")).toHaveValue("");
+  await haveLeft(2);
   await broadcast("Market moved to Friday");
   await expect(sam.locator("form[aria-busy]")).toHaveCount(0);
   expect((await desk(valley)).notices).toHaveLength(2);
