@@ -507,3 +507,4 @@ Not every number is used.
 | [942](942-a-private-browser-moved-midnight.md) | A private browser moved the valley's midnight | fixed |
 | [943](943-signed-under-one-word.md) | Offers, notices, closures, audits and lapses went by the relays alone | fixed |
 | [944](944-a-pocket-clock-set-by-one-relay.md) | A pocket handset gave up its clock for one relay's date | fixed |
+| [960](960-four-faults-in-the-last-repairs.md) | Four faults in the last repairs of bills, restores and holds | open |
