@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use harrow_base::{RequestId, Time};
+use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Amount, MemberId};
 use harrow_node::{Notice, Outcome, Purchase, Request, Taking, Text};
 
 use crate::{Action, NodeId, Record, Scenario, Seen};
+
+/// Trade has closed if no payment is keyed in for this long.
+const CLOSED: Duration = Duration::from_secs(6 * 3600);
 
 /// One text or payment.
 #[derive(Clone, Debug)]
@@ -82,6 +85,18 @@ impl<'a> Fates<'a> {
     /// The texts whose wait counts: all but those that vanished with a disk.
     pub fn owed_texts(&self) -> impl Iterator<Item = &Fate<'a, Text>> {
         self.texts.iter().filter(|text| text.arrived.is_some() || text.erased.is_none())
+    }
+
+    /// Those of them that were written between two payments of one day's trade.
+    pub fn texts_while_trading(&self) -> impl Iterator<Item = &Fate<'a, Text>> {
+        self.owed_texts().filter(|text| {
+            let (earlier, later) =
+                self.payments.split_at(self.payments.partition_point(|it| it.asked < text.asked));
+            earlier
+                .last()
+                .zip(later.first())
+                .is_some_and(|(last, next)| next.asked.since(last.asked) < CLOSED)
+        })
     }
 
     /// The payments whose wait counts: those paid, and those that could have been and have no excuse.

@@ -108,8 +108,6 @@ impl Figures {
             owed.iter().find(|payment| payment.node == node && payment.asked >= event.at).map(|it| it.wait())
         });
 
-        let trading = fates.payments.first().zip(fates.payments.last());
-        let in_trading = |at| trading.is_some_and(|(first, last)| (first.asked..=last.asked).contains(&at));
         let mut relays = airtimes(scenario, record);
         let handsets = relays.split_off(scenario.charter.relays.len());
         Self {
@@ -122,11 +120,7 @@ impl Figures {
             most_offered_in_an_hour: fullest(&offered, HOUR).1,
             most_completed_in_an_hour: fullest(&completed, HOUR).1,
             texts: fates.owed_texts().map(Fate::wait).collect(),
-            texts_while_trading: fates
-                .owed_texts()
-                .filter(|text| in_trading(text.asked))
-                .map(Fate::wait)
-                .collect(),
+            texts_while_trading: fates.texts_while_trading().map(Fate::wait).collect(),
             relays,
             handsets,
             relays_by_hour: relays_by_hour(scenario, record),

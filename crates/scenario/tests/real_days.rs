@@ -105,6 +105,34 @@ fn a_spread_market_is_300_m_long() {
 }
 
 #[test]
+fn a_wide_markets_ends_barely_hear_each_other_and_its_survey_does_not_show_it() {
+    let draft = draw("real-day-wide");
+    let across = |links: &[LinkRow]| {
+        links.iter().find(|it| it.from == "market-east" && it.to == "market-west").unwrap().snr_db
+    };
+    assert!(across(&draft.links) < -7.5 && across(draft.survey.as_ref().unwrap()) > -3.0);
+}
+
+#[test]
+fn stalls_that_leave_early_are_paid_for_ten_minutes_more() {
+    let draft = draw("real-day-early-stalls");
+    Scenario::found(&draft).unwrap();
+    let after_leaving = sales(&draft).into_iter().filter(|(_, [_, payee])| !payee.is_market()).collect_vec();
+    assert!((100..1000).contains(&after_leaving.len()), "{}", after_leaving.len());
+    assert!(after_leaving.iter().all(|(t, _)| (9.0 * 3600.0..11.0 * 3600.0 + 600.0).contains(t)));
+}
+
+#[test]
+fn two_days_running_each_have_a_whole_market() {
+    let draft = draw("real-day-two-days");
+    Scenario::found(&draft).unwrap();
+    let sales = sales(&draft);
+    assert!(sales.iter().flat_map(|(_, spots)| spots).all(|spot| spot.is_market()));
+    let by_day = sales.iter().counts_by(|(t, _)| *t as u32 / 86_400);
+    assert_eq!((by_day[&0], by_day[&1]), (25_000, 25_000));
+}
+
+#[test]
 fn arms_and_dales_reach_far_out_on_both_sides() {
     for name in ["real-day-forked", "real-day-dales"] {
         let (south_km, north_km) = draw(name).sites.iter().map(|it| it.y_km).minmax().into_option().unwrap();

@@ -67,7 +67,7 @@ impl Stopwatch {
         }));
         let asked = |legs: Option<&Legs>| legs.map_or(Time::ZERO, |legs| legs.asked);
         let trading = asked(payments.first())..asked(payments.last());
-        let texts = fates.owed_texts().filter(|text| trading.contains(&text.asked));
+        let texts = fates.texts_while_trading();
         let texts_while_trading =
             texts.map(|text| text.arrived.unwrap_or(run.ended).since(text.asked).as_secs_f64()).collect();
         let mut relays =

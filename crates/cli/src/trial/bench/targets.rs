@@ -60,7 +60,7 @@ const PLAIN_ON_REAL_RADIOS: &[Target] = &[payments(50, 37.5), payments(99, 112.5
 const REAL_ON_REAL_RADIOS: &[Target] = &[payments(50, 93.75), payments(99, 750.0), texts(100, ANY)];
 const THREE_RELAYS_OFF: &[Target] = &[payments(50, 60.0), payments(99, 180.0), texts(100, ANY)];
 
-pub const KINDS: [Kind; 31] = [
+pub const KINDS: [Kind; 34] = [
     Kind { name: MARKET_DAY, seeds: 3, targets: PLAIN },
     Kind { name: "market-day-basin", seeds: 3, targets: PLAIN },
     Kind { name: "market-day-restarted", seeds: 3, targets: PLAIN },
@@ -100,6 +100,9 @@ pub const KINDS: [Kind; 31] = [
     Kind { name: "real-day-forked", seeds: 1, targets: REAL },
     Kind { name: "real-day-dales", seeds: 1, targets: REAL },
     Kind { name: "real-day-spread", seeds: 1, targets: REAL },
+    Kind { name: "real-day-wide", seeds: 1, targets: REAL },
+    Kind { name: "real-day-early-stalls", seeds: 1, targets: REAL },
+    Kind { name: "real-day-two-days", seeds: 1, targets: REAL },
     Kind { name: "real-day-two-rushes", seeds: 1, targets: REAL },
     Kind { name: "real-day-two-towns", seeds: 1, targets: REAL },
     Kind { name: "real-day-shuffled", seeds: 1, targets: REAL },

@@ -38,7 +38,15 @@ pub struct Trade {
 }
 
 impl Drawer {
-    pub(super) fn hold_market(&mut self, market: Market, opens: f64, people: &People) -> Trade {
+    /// `day` counts from the market's first, which opens at `first_opens`.
+    pub(super) fn hold_market(
+        &mut self,
+        market: Market,
+        day: u32,
+        first_opens: f64,
+        people: &People,
+    ) -> Trade {
+        let opens = first_opens + 24.0 * HOUR_S * f64::from(day);
         let hours = opens..opens + HOUR_S * f64::from(market.hours);
         let visits: Vec<_> =
             (0..people.village_of.len()).map(|handset| self.visit(handset, people, &hours)).collect();
@@ -47,7 +55,7 @@ impl Drawer {
         let mut free_at = vec![0.0; people.handset_of.len()];
         let mut last_paid = vec![None; visits.len()];
         let (times, peak) = self.times_of_sales(market, &hours);
-        for (number, t) in times.into_iter().enumerate() {
+        for (number, t) in (day as usize * market.payments..).zip(times) {
             let is_at_busiest = self.dice.random_ratio(market.at_one_stall as u32, market.payments as u32);
             let payee = if is_at_busiest { 0 } else { 1 + self.dice.sample(&other_stalls) };
             let can_buy = |&payer: &usize| {

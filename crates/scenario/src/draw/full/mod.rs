@@ -2,6 +2,7 @@
 
 mod errands;
 mod gossip;
+mod leavers;
 mod market;
 mod real;
 mod shape;
@@ -39,6 +40,8 @@ struct Market {
     at_one_stall: usize,
     peak_per_s: f64,
     rushes: usize,
+    /// It is held on so many days running, and all of the above is for each.
+    days: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -57,6 +60,10 @@ enum Hardship {
 enum Quirk {
     /// The market is 300 m long, and its crowd absorbs signal.
     SpreadMarket,
+    /// It is spread out, and its ends barely hear each other.
+    WideMarket,
+    /// It is spread out, and nearly half of its stalls pack up in mid-morning.
+    EarlyStalls,
     /// Each household trades in the nearer town.
     TwoTowns,
     /// A member's number says nothing of their trade or their handset.
@@ -86,7 +93,8 @@ pub struct Day {
 }
 
 const VALLEY: Size = Size { length_km: 40.0, villages: 24, relays: 70, handsets: 3000, members: 4000 };
-const MARKET: Market = Market { hours: 6, payments: 25_000, at_one_stall: 2000, peak_per_s: 15.0, rushes: 1 };
+const MARKET: Market =
+    Market { hours: 6, payments: 25_000, at_one_stall: 2000, peak_per_s: 15.0, rushes: 1, days: 1 };
 const MARKET_DAY: Day = Day {
     name: "market-day",
     shape: Shape::Line,
@@ -114,7 +122,7 @@ const MARKET_HOUR: Day = Day {
     hours: 1,
     catch_up_hours: 3,
     texts: 4000,
-    market: Some(Market { hours: 1, payments: 5500, at_one_stall: 333, peak_per_s: 15.0, rushes: 1 }),
+    market: Some(Market { hours: 1, payments: 5500, at_one_stall: 333, ..MARKET }),
     ..MARKET_DAY
 };
 /// The radios are on three hours before the market, as the manual asks. Half of the texts fall in its hour.
@@ -132,7 +140,7 @@ const WAGES: Day = Day {
 };
 
 impl Day {
-    pub const ALL: [Self; 33] = [
+    pub const ALL: [Self; 36] = [
         MARKET_DAY,
         Self { name: "market-day-basin", shape: Shape::Basin, ..MARKET_DAY },
         Self { name: "market-day-mouth", shape: Shape::Mouth, ..MARKET_DAY },
@@ -142,13 +150,7 @@ impl Day {
         Self { name: "market-day-storm", hardship: Some(Hardship::Storm(360)), ..MARKET_DAY },
         Self {
             name: "market-day-double",
-            market: Some(Market {
-                hours: 6,
-                payments: 50_000,
-                at_one_stall: 4000,
-                peak_per_s: 30.0,
-                rushes: 1,
-            }),
+            market: Some(Market { payments: 50_000, at_one_stall: 4000, peak_per_s: 30.0, ..MARKET }),
             ..MARKET_DAY
         },
         Self { name: "market-day-one-channel", channels: 1, ..MARKET_DAY },
@@ -169,6 +171,15 @@ impl Day {
         Self { name: "real-day-forked", shape: Shape::Forked, ..REAL_DAY },
         Self { name: "real-day-dales", shape: Shape::Dales, ..REAL_DAY },
         Self { name: "real-day-spread", quirk: Some(Quirk::SpreadMarket), ..REAL_DAY },
+        Self { name: "real-day-wide", shape: Shape::Forked, quirk: Some(Quirk::WideMarket), ..REAL_DAY },
+        Self { name: "real-day-early-stalls", quirk: Some(Quirk::EarlyStalls), ..REAL_DAY },
+        Self {
+            name: "real-day-two-days",
+            hours: 48,
+            texts: 200_000,
+            market: Some(Market { days: 2, ..MARKET }),
+            ..REAL_DAY
+        },
         Self { name: "real-day-two-rushes", market: Some(Market { rushes: 2, ..MARKET }), ..REAL_DAY },
         Self { name: "real-day-two-towns", quirk: Some(Quirk::TwoTowns), ..REAL_DAY },
         Self { name: "real-day-shuffled", quirk: Some(Quirk::Shuffled), ..REAL_DAY },
@@ -203,7 +214,7 @@ impl Day {
             hours: 2,
             catch_up_hours: 2,
             texts: 500,
-            market: Some(Market { hours: 2, payments: 500, at_one_stall: 150, peak_per_s: 0.4, rushes: 1 }),
+            market: Some(Market { hours: 2, payments: 500, at_one_stall: 150, peak_per_s: 0.4, ..MARKET }),
             hardship: Some(Hardship::Storm(50)),
             ..MARKET_DAY
         },
@@ -221,6 +232,10 @@ impl Day {
         if self.quirk == Some(Quirk::TwoTowns) { 2 } else { 1 }
     }
 
+    fn is_market_spread(&self) -> bool {
+        matches!(self.quirk, Some(Quirk::SpreadMarket | Quirk::WideMarket | Quirk::EarlyStalls))
+    }
+
     /// The seed draws the hills, the people and what they do. Their texts are picked from `corpus`, or
     /// made up if that is empty.
     pub fn draw(&self, seed: u64, corpus: &[&str]) -> Result<Draft, ScenarioError> {
@@ -229,26 +244,33 @@ impl Day {
         drawer.draft.settings.hardware = self.hardware;
         let people = drawer.draw_valley(self);
         let opens = HOUR_S * f64::from(24 * self.days_before + OPENING_HOUR - self.start_hour);
-        let trade = self.market.map(|market| drawer.hold_market(market, opens, &people));
+        let mut trades = Vec::new();
+        if let Some(market) = self.market {
+            trades.extend((0..market.days).map(|day| drawer.hold_market(market, day, opens, &people)));
+        }
         self.errands.inspect(|&errands| drawer.run_errands(errands, opens, &people));
         // Days that differ only in their market have the same texts.
         drawer.dice = Dice::seed_from_u64(!seed);
         drawer.gossip(self, &people, corpus);
-        if let Some(trade) = trade.filter(|_| self.is_real) {
+        if let Some(trade) = trades.first().filter(|_| self.is_real) {
             drawer.guess_links();
-            drawer.hurry(&people, &trade);
-            drawer.oversleep(&people, &trade, HOUR_S * f64::from(self.hours));
+            drawer.hurry(&people, &trades);
+            drawer.oversleep(&people, trade, HOUR_S * f64::from(self.hours));
             if self.hardship == Some(Hardship::Failure) {
                 drawer.fail_in_the_rush(&people, trade.peak);
             }
         }
+        if self.is_market_spread() {
+            drawer.absorb_in_the_crowd();
+        }
         match self.quirk {
-            Some(Quirk::SpreadMarket) => drawer.absorb_in_the_crowd(),
+            Some(Quirk::WideMarket) => drawer.part_the_ends(),
+            Some(Quirk::EarlyStalls) => drawer.pack_up_early(&people, opens),
             Some(Quirk::Shuffled) => {
                 drawer.draft.members.shuffle(&mut drawer.dice);
                 drawer.draft.handsets.shuffle(&mut drawer.dice);
             }
-            Some(Quirk::TwoTowns) | None => {}
+            Some(Quirk::SpreadMarket | Quirk::TwoTowns) | None => {}
         }
         let mut draft = drawer.draft;
         draft.sort_events();

@@ -91,8 +91,12 @@ impl Drawer {
     }
 
     /// Shoppers leave within minutes of their last payment, and those from afar pass through a village on the way.
-    pub(super) fn hurry(&mut self, people: &People, trade: &Trade) {
+    pub(super) fn hurry(&mut self, people: &People, trades: &[Trade]) {
         self.draft.events.retain(|line| !matches!(line.verb, Verb::Move { .. }));
+        trades.iter().for_each(|trade| self.travel(people, trade));
+    }
+
+    fn travel(&mut self, people: &People, trade: &Trade) {
         for (handset, visit) in trade.visits.iter().enumerate().filter(|(_, visit)| !visit.is_empty()) {
             let (arrives, town) = (visit.start, people.town_of(handset));
             let mut leaves = match trade.last_paid[handset] {

@@ -8,13 +8,15 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::shape::Point;
-use super::{Day, Drawer, Quirk, Size, weighted};
+use super::{Day, Drawer, Size, weighted};
 use crate::draft::{HandsetRow, LinkRow, MemberRow, SiteKind, SiteRow};
 
 /// A market's spots, and how far east of the middle each is where the market is spread out.
 const MARKET_SPOTS: [(&str, f64); 3] = [("east", 0.15), ("square", 0.0), ("west", -0.15)];
 /// What a dense crowd takes from every link that ends in it.
 const CROWD_DB: f32 = 2.0;
+/// Between the ends of a wide market: just below what SF7 needs.
+const END_TO_END_DB: f32 = -8.0;
 /// The sizes of nearly empty villages, where a usual one's is 1.
 const HAMLET_SIZES: [f64; 3] = [0.0, 0.01, 0.04];
 /// How far each of a village's spots is from its middle, and how many live there by comparison.
@@ -107,10 +109,8 @@ impl Drawer {
         }
         for (town, &(x_km, y_km)) in villages[..towns.len()].iter().enumerate() {
             for (name, (_, east_km)) in market_spots(town).into_iter().zip(MARKET_SPOTS) {
-                let around = match day.quirk {
-                    Some(Quirk::SpreadMarket) => ((x_km + east_km, y_km), 0.0),
-                    _ => ((x_km, y_km), 0.08),
-                };
+                let around =
+                    if day.is_market_spread() { ((x_km + east_km, y_km), 0.0) } else { ((x_km, y_km), 0.08) };
                 self.place(name, SiteKind::Spot, around, &villages);
             }
         }
@@ -128,6 +128,16 @@ impl Drawer {
         for link in &mut self.draft.links {
             if spots.contains(&&link.from) || spots.contains(&&link.to) {
                 link.snr_db -= CROWD_DB;
+            }
+        }
+    }
+
+    /// Weakens the true links between the market's two ends.
+    pub(super) fn part_the_ends(&mut self) {
+        let [east, _, west] = market_spots(0);
+        for link in &mut self.draft.links {
+            if [(&east, &west), (&west, &east)].contains(&(&link.from, &link.to)) {
+                link.snr_db = END_TO_END_DB;
             }
         }
     }
