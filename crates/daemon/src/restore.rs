@@ -24,8 +24,6 @@ const NOT_WHOLE: &str = "Part of the backup is sealed for others who shared the 
     Restore it again once they have all entered their recovery words.";
 const NAMES_NO_EXCHANGE: &str =
     "The backup is from a release that did not record its exchange, so it can only be read.";
-const SALES_IN_DOUBT: &str =
-    "Some bills that were paid in parts are only on the shelf: see there whether anything is still owed.";
 const UNVOUCHED_DESK: &str = "A steward's key in the backup was left out, since no member who has held this handset's desk sealed it. \
     If they have been appointed since, give the handset today's charter, and restore the backup again.";
 
@@ -78,8 +76,6 @@ pub fn restore(
     let trial = try_out(&rows).ok_or(BackupError::Unplaced)?;
     let waits = Vec::from_iter(QUEUE.rows(&rows).flatten());
     let is_kept = |it: &(u32, Amendment)| waits.contains(it) || trial.charter().amendments().contains(&it.1);
-    let mut filled = placed.iter().filter_map(|(_, placed)| placed.shelf());
-    let has_doubts = filled.any(|shelf| !rows::sales_in_doubt(&shelf.rows(&rows)).is_empty());
     let reasons = [
         (!is_whole, NOT_WHOLE),
         (!names_exchange, NAMES_NO_EXCHANGE),
@@ -90,8 +86,7 @@ pub fn restore(
     let shelved = placed.iter().filter(|(_, placed)| matches!(placed, Placed::Shelved(Some(_))));
     let absent = household.iter().filter(|own| absent.contains(own)).map(|&own| is_absent(own, latest));
     let shelved = shelved.map(|&(own, _)| is_shelved(own, latest));
-    let reasons =
-        Vec::from_iter(reasons.chain(shelved).chain(has_doubts.then(|| SALES_IN_DOUBT.into())).chain(absent));
+    let reasons = Vec::from_iter(reasons.chain(shelved).chain(absent));
     let left_out = Some(reasons.join(" ")).filter(|words| !words.is_empty());
     let shelves = placed.iter().filter_map(|(_, placed)| placed.shelf()).map(|shelf| shelf.id).collect();
     Ok(Restored { rows, desk, left_out, shelves })

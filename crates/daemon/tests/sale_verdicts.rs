@@ -76,7 +76,7 @@ fn said(memory: Memory, paid_at: Option<u64>, is_recovered: bool) -> Said {
     let sales = SALES.load::<Vec<_>>(&disk).unwrap().into_iter().map(|(_, sale)| sale).collect();
     let (takings, links) = (TAKINGS.load::<Vec<_>>(&disk).unwrap(), LINKS.load::<Vec<_>>(&disk).unwrap());
     let (takings, links) = (Vec::from_iter(takings.iter().map(|it| &it.1)), links.iter().map(|it| &it.1));
-    let till = Till::pair(sales, &takings, links.collect(), Vec::new(), |_, _| true);
+    let till = Till::pair(sales, &takings, links.collect(), (Vec::new(), &|_| false), |_, _| true);
     assert!(till.paid.iter().all(|paid| paid.payers_note == "thanks"));
     match till.unpaid.first() {
         Some(unpaid) if unpaid.may_be_paid => Said::CannotTell,

@@ -70,7 +70,7 @@ fn pair_with_refunds(
         taking,
     };
     let takings = Vec::from_iter(takings.into_iter().map(held));
-    Till::pair(sales, &Vec::from_iter(&takings), links.iter().collect(), refunds, |_, _| true)
+    Till::pair(sales, &Vec::from_iter(&takings), links.iter().collect(), (refunds, &|_| false), |_, _| true)
 }
 
 /// It comes with the certificate.
@@ -261,7 +261,8 @@ fn a_payment_that_was_made_before_a_lapse_is_in_time_but_not_before_a_bills_with
         taking: came,
     };
     let ended = Sale { cancelled_at: Some(hour(24)), opened_on: Some(hour(0)), ..sale(20) };
-    let mut till = Till::pair(vec![ended], &[&held], links.iter().collect(), Vec::new(), |_, _| true);
+    let mut till =
+        Till::pair(vec![ended], &[&held], links.iter().collect(), (Vec::new(), &|_| false), |_, _| true);
     assert!(till.paid[0].sale.is_some() && !till.paid[0].is_late());
     till.note_bills(&[RequestId(20)].into());
     assert!(till.paid[0].is_late());
@@ -276,16 +277,28 @@ fn a_part_is_late_if_it_comes_after_its_sale_was_cancelled() {
 }
 
 #[test]
-fn a_refunded_part_counts_for_nothing_while_its_sale_is_unpaid() {
-    for (asked, shares) in [(40, [0, 225]), (60, [225, 225])] {
-        let takings = vec![taking(30, 225, BEN), taking(50, 225, BEN)];
-        let links = Vec::from_iter(takings.iter().map(|it| link(it, 20)));
+fn a_part_counts_for_nothing_only_if_it_was_refunded_before_the_price_was_made_up() {
+    // Ben pays a third twice, and Ada, who was asked, pays the rest. His first is refunded at this tick.
+    for (asked, is_paid, by_others) in [(35, false, 150), (45, false, 150), (55, true, 300)] {
+        let takings = vec![taking(30, 150, BEN), taking(40, 150, BEN), taking(50, 150, ADA)];
         let refund = GivenBack {
             source: Source::Request(RequestId(1)),
             entry: Entry { refund: Some(0), ..Entry::of(&takings[0]) },
-            ticks: RefundTicks { asked: Tick(asked), moved: None, made_on: None },
+            ticks: RefundTicks { asked: Tick(asked), moved: Some((Tick(70), hour(1))), made_on: None },
+            asked_on: None,
         };
-        let till = pair_with_refunds(vec![sale(20)], takings, links, vec![refund]);
-        assert_eq!(till.shares_of(RequestId(20)), shares.map(|share| (BEN, share)));
+        for adas_parts in [1, 2] {
+            let mut takings = takings.clone();
+            takings.extend((adas_parts == 2).then(|| taking(60, 150, ADA)));
+            let links = Vec::from_iter(takings.iter().map(|it| link(it, 20)));
+            let till = pair_with_refunds(vec![sale(20)], takings, links, vec![refund]);
+            assert_eq!(till.unpaid.is_empty(), is_paid || adas_parts == 2);
+            assert_eq!(till.tallies(|_| Some(ADA))[&RequestId(20)].by_others, Some(by_others), "{asked}");
+            assert_eq!(
+                till.tallies(|_| Some(BEN))[&RequestId(20)].owed_again,
+                Some(300 - by_others),
+                "{asked}"
+            );
+        }
     }
 }

@@ -8,8 +8,9 @@ extern crate alloc;
 pub mod account;
 pub mod groups;
 pub mod joining;
-pub mod money;
 pub mod names;
 pub mod pin;
 pub mod requests;
 pub mod words;
+
+pub use harrow_node::money;

@@ -1,74 +1,20 @@
-//! A stall's request for payment is a text that anyone can read. These are its words, and what they leave owing.
+//! What a member still owes on a bill or on a stall's request: the price, less their own payments for it, as its till's
+//! [news](harrow_node::bills) corrects that. Only the till knows of others' payments, and whether a refund is owed again.
 
-use alloc::format;
-use alloc::string::String;
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{Amount, MemberId};
+pub use harrow_node::bills::Asked;
+use harrow_node::bills::{Bill, Bills, Subject};
 use harrow_node::{Handset, InboxEntry, Purchase, SaleNumber};
 use serde::Serialize;
 
 use crate::account::{State, payments_of};
-use crate::money;
 
 /// How long a sale waits to be paid. A bill waits for ever.
 const SALE_LIFE: Duration = Duration::from_secs(12 * 3600);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Asked<'a> {
-    pub amount: Amount,
-    pub note: &'a str,
-    pub sale: SaleNumber,
-    pub is_bill: bool,
-}
-
-impl<'a> Asked<'a> {
-    /// `None` for any other text.
-    pub fn read(body: &'a str) -> Option<Self> {
-        let (head, sale) = body.strip_suffix(')')?.rsplit_once(" (sale ")?;
-        let (lead, rest) = head.split_once(" pay ")?;
-        let (price, note) = rest.split_once(" for ").unwrap_or((rest, ""));
-        let (amount, sale) = (money::parse(price).ok()?.try_into().ok()?, sale.parse::<u64>().ok()?);
-        let asked = Self { amount, note, sale: sale.try_into().ok()?, is_bill: lead != "Please" };
-        (asked.words() == body).then_some(asked)
-    }
-
-    pub fn words(&self) -> String {
-        let (lead, joint) = (
-            if self.is_bill { "Bill: please" } else { "Please" },
-            if self.note.is_empty() { "" } else { " for " },
-        );
-        format!("{lead} pay {}{joint}{} (sale {})", money::show(self.amount), self.note, self.sale.0)
-    }
-
-    pub fn cancellation(&self) -> String {
-        format!("Cancelled: do not pay {} (sale {})", money::show(self.amount), self.sale.0)
-    }
-
-    /// What the till writes once others have paid so much of it in all.
-    pub fn paid_by_others(&self, part: Amount) -> String {
-        format!(
-            "Someone else has paid {} of {} (sale {})",
-            money::show(part),
-            money::show(self.amount),
-            self.sale.0
-        )
-    }
-
-    /// `heard` is all that the stall has written, and `given` what the member has paid for this sale.
-    fn owed<'t>(&self, heard: impl Iterator<Item = &'t str>, given: i128) -> Amount {
-        let part_in = |body: &str| {
-            let part = money::parse(body.split(' ').nth(4)?).ok()?.try_into().ok()?;
-            (self.paid_by_others(part) == body).then_some(part)
-        };
-        let cancellation = self.cancellation();
-        let waived =
-            heard.filter_map(|body| if body == cancellation { Some(self.amount) } else { part_in(body) });
-        let owed = i128::from(self.amount) - given - i128::from(waived.max().unwrap_or_default());
-        u64::try_from(owed).ok().and_then(|it| it.try_into().ok()).unwrap_or_default()
-    }
-}
 
 /// Why a request may no longer be paid, by its sender's own word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
@@ -87,23 +33,32 @@ struct Made {
     sale: Option<SaleNumber>,
     state: State,
     at: Time,
-    refunded: i128,
 }
 
-/// What a member has heard from one stall, and paid to it on any disk. Each list is oldest first.
-pub struct Dealings {
+/// What a member has been asked by one stall, and paid to it on any disk. Each list is oldest first.
+pub struct Dealings<'a> {
     now: Time,
-    heard: Vec<InboxEntry>,
+    member: MemberId,
+    stall: MemberId,
+    record: &'a Bills,
+    bills: Vec<(Subject, &'a Bill)>,
+    /// The texts that ask for payment. A request that is no bill lasts only as long as its text.
+    texts: Vec<InboxEntry>,
     made: Vec<Made>,
 }
 
 /// How one request stands.
 pub struct Standing<'a> {
-    pub entry: &'a InboxEntry,
+    pub subject: Subject,
+    /// That of its text in the inbox, unless the text has been deleted.
+    pub number: Option<u64>,
+    pub came_at: Time,
     pub asked: Asked<'a>,
     /// By the member, less any part that came back before the price was made up.
     pub given: i128,
     pub owed: Amount,
+    /// Some of what is `given` may yet be refused.
+    pub is_pending: bool,
     pub has_lapsed: bool,
     pub closed: Option<Closed>,
     /// That of the member's payment of the whole price since it came.
@@ -114,21 +69,32 @@ pub struct Standing<'a> {
     pub paid_by_name_at: Option<Time>,
 }
 
-impl Dealings {
-    pub fn of(handset: &Handset, now: Time, member: MemberId, stall: MemberId) -> Self {
+impl<'a> Dealings<'a> {
+    pub fn of(handset: &'a Handset, now: Time, member: MemberId, stall: MemberId) -> Self {
         let texts = handset.post().into_iter().flat_map(|post| {
             post.received(|it| (it.own, it.peer) == (member, stall))
                 .into_iter()
                 .map(|it| post.inbox_entry(&it))
         });
-        // A request and all that alters one end so.
-        let heard = Vec::from_iter(texts.filter(|it| it.text.body.ends_with(')')));
-        let made = if heard.is_empty() { Vec::new() } else { Self::made(handset, now, member, stall) };
-        Self { now, heard, made }
+        let texts = Vec::from_iter(texts.filter(|it| Asked::read(&it.text.body).is_some()));
+        let (record, mut bills) = (handset.bills(), handset.bills().to(member));
+        bills.retain(|(subject, _)| subject.peer == stall);
+        let is_asked = !texts.is_empty() || !bills.is_empty();
+        let made = if is_asked { Self::made(handset, now, member, stall) } else { Vec::new() };
+        Self { now, member, stall, record, bills, texts, made }
+    }
+
+    /// With each member who has sent them a bill.
+    pub fn with_billers(handset: &'a Handset, now: Time, member: MemberId) -> Vec<Self> {
+        let mut all = BTreeMap::new();
+        for (Subject { peer, .. }, _) in handset.bills().to(member) {
+            all.entry(peer).or_insert_with(|| Self::of(handset, now, member, peer));
+        }
+        all.into_values().collect()
     }
 
     /// With the payee of a payment for a sale.
-    pub fn behind(handset: &Handset, now: Time, purchase: &Purchase) -> Option<Self> {
+    pub fn behind(handset: &'a Handset, now: Time, purchase: &Purchase) -> Option<Self> {
         purchase.sale().map(|_| Self::of(handset, now, purchase.payer, purchase.payee))
     }
 
@@ -141,16 +107,11 @@ impl Dealings {
     }
 
     fn made(handset: &Handset, now: Time, member: MemberId, stall: MemberId) -> Vec<Made> {
-        let takings = handset.till(member, Vec::new(), |held, _| held.taking.payer == stall).paid;
-        let refunded = |seq: Option<u32>| -> i128 {
-            let refunds = takings.iter().filter(|it| seq.is_some() && it.refund_of == seq);
-            refunds.map(|it| i128::from(it.taking.amount)).sum()
-        };
         let elsewhere = handset.past_payments(member).into_iter().filter_map(|(order, date)| {
             let (_, amount) = order.payment().filter(|it| it.0 == stall)?;
             let (state, at) =
                 (State::of_past(handset, member, order.seq), now - handset.date(now).since(date));
-            Some(Made { amount, sale: order.paid_for.sale(), state, at, refunded: refunded(Some(order.seq)) })
+            Some(Made { amount, sale: order.paid_for.sale(), state, at })
         });
         let own =
             payments_of(handset, member).into_iter().filter(|it| it.purchase.payee == stall).map(|it| Made {
@@ -158,65 +119,81 @@ impl Dealings {
                 sale: it.purchase.sale(),
                 state: State::of(&it),
                 at: it.keyed_at,
-                refunded: refunded(it.seq),
             });
         elsewhere.chain(own).filter(|it| it.state.is_paid() || it.state == State::Pending).collect()
     }
 
+    /// The bills that have no text left, and then the request of each text.
     pub fn requests(&self) -> impl Iterator<Item = Standing<'_>> {
-        self.heard.iter().filter_map(|entry| Some(self.standing(entry, Asked::read(&entry.text.body)?)))
+        let written = self.texts.iter().filter_map(|entry| {
+            let standing = self.standing(Asked::read(&entry.text.body)?, entry.stored_at, entry.late_by);
+            Some(Standing { number: Some(entry.number), ..standing })
+        });
+        let written = Vec::from_iter(written);
+        let has_text = |bill: &Standing| written.iter().any(|it| it.subject == bill.subject);
+        Vec::from_iter(self.bills().map(|(_, it)| it).filter(|it| !has_text(it))).into_iter().chain(written)
     }
 
-    fn standing<'a>(&self, entry: &'a InboxEntry, asked: Asked<'a>) -> Standing<'a> {
-        let (came_at, price) = (entry.stored_at, i128::from(asked.amount));
+    /// Those on which something is owed, and that the member has not dismissed.
+    pub fn bills_to_pay(&self) -> impl Iterator<Item = (&'a Bill, Standing<'a>)> {
+        self.bills().filter(|(_, it)| it.owed > Amount::ZERO && !self.record.is_dismissed(it.subject))
+    }
+
+    /// Those, and any that the member has paid in parts. Only the till can say that no part is owed again.
+    pub fn unsettled_bills(&self) -> impl Iterator<Item = (&'a Bill, Standing<'a>)> {
+        let is_paid_outright = |bill: &Standing| {
+            self.made.iter().any(|it| it.sale == Some(bill.asked.sale) && it.amount >= bill.asked.amount)
+        };
+        self.bills().filter(move |(_, it)| {
+            it.closed.is_none() && !is_paid_outright(it) && !self.record.is_dismissed(it.subject)
+        })
+    }
+
+    fn bills(&self) -> impl Iterator<Item = (&'a Bill, Standing<'a>)> {
+        self.bills.iter().map(|&(Subject { sale, price, .. }, bill)| {
+            let asked = Asked { amount: price, note: &bill.note, sale, is_bill: true };
+            (bill, self.standing(asked, bill.came_at, bill.late_by))
+        })
+    }
+
+    fn standing<'t>(&self, asked: Asked<'t>, came_at: Time, late_by: Option<Duration>) -> Standing<'t> {
+        let subject = Subject { own: self.member, peer: self.stall, sale: asked.sale, price: asked.amount };
         let is_earlier = |it: &&Made| it.at < came_at && came_at <= self.now;
         // Tills up to 0.5.0 drew a number again, so a payment from long before the request may be another sale's.
         let is_anothers = |it: &&Made| {
             !asked.sale.is_unique() && !asked.is_bill && is_earlier(it) && it.at + SALE_LIFE < came_at
         };
-        let parts = self.made.iter().filter(|it| it.sale == Some(asked.sale) && !is_anothers(it));
-        // A refund of the payment that made up the price is a return of goods, and leaves nothing owing.
-        let given = parts.fold(0, |before, part| match before + i128::from(part.amount) {
-            sum if sum < price => sum - part.refunded,
-            sum => sum,
-        });
+        let parts = || self.made.iter().filter(|it| it.sale == Some(asked.sale) && !is_anothers(it));
+        let heard = self.record.heard(subject);
+        // A recovered handset can hear of a refund before it has listed the part.
+        let given =
+            (parts().map(|it| i128::from(it.amount)).sum::<i128>() - i128::from(heard.owed_again.sum)).max(0);
         let whole = || self.made.iter().filter(|it| it.sale == Some(asked.sale) && it.amount == asked.amount);
-        let written_at = came_at - entry.late_by.unwrap_or_default();
-        let heard = || self.heard.iter().map(|it| &*it.text.body);
-        let (owed, cancellation) = (asked.owed(heard(), given), asked.cancellation());
-        let closed = match heard().any(|body| body == cancellation) {
+        let written_at = came_at - late_by.unwrap_or_default();
+        let closed = match heard.is_withdrawn {
             true => Some(Closed::Withdrawn),
-            false => (asked.owed(heard(), 0) == Amount::ZERO).then_some(Closed::PaidByOthers),
+            false => (heard.paid_by_others.sum >= asked.amount).then_some(Closed::PaidByOthers),
         };
+        let left = i128::from(asked.amount) - i128::from(heard.paid_by_others.sum) - given;
+        let owed = u64::try_from(left).ok().filter(|_| closed.is_none());
+        let owed = owed.and_then(|it| it.try_into().ok()).unwrap_or_default();
         let may_settle_it = |it: &&Made| {
             let is_since = written_at <= it.at || !is_earlier(it);
             it.sale.is_none() && [asked.amount, owed].contains(&it.amount) && is_since
         };
         Standing {
-            entry,
+            subject,
+            number: None,
+            came_at,
             asked,
             given,
             owed,
             closed,
+            is_pending: parts().any(|it| it.state == State::Pending),
             has_lapsed: !asked.is_bill && self.now.since(written_at) > SALE_LIFE,
             state: whole().find(|it| !is_earlier(it)).map(|it| it.state),
             paid_before_at: whole().rfind(is_earlier).map(|it| it.at),
             paid_by_name_at: self.made.iter().rfind(may_settle_it).map(|it| it.at),
         }
     }
-}
-
-#[test]
-fn a_request_reads_back_and_is_owed_until_it_is_paid_or_cancelled() {
-    let sum = |hundredths: u64| Amount::try_from(hundredths).unwrap();
-    for (note, is_bill) in [("", false), ("pay for eggs (sale 3)", false), ("dues", true)] {
-        let asked = Asked { amount: sum(450), note, sale: SaleNumber(7), is_bill };
-        assert_eq!(Asked::read(&asked.words()), Some(asked));
-        let (part, other) =
-            (asked.paid_by_others(sum(100)), Asked { sale: SaleNumber(8), ..asked }.cancellation());
-        assert_eq!(asked.owed(["Hello", &part, &other].into_iter(), 50), sum(300));
-        assert_eq!(asked.owed([&*asked.cancellation()].into_iter(), 50), Amount::ZERO);
-        assert_eq!([Asked::read(&part), Asked::read(&other)], [None; 2]);
-    }
-    assert_eq!(Asked::read("Please pay 4.5 (sale 7)"), None);
 }

@@ -14,7 +14,7 @@ use harrow_charter::{Charter, MemberId};
 use harrow_ledger::wallet::crossing::next_number;
 use harrow_ledger::wallet::restoring::{tenure, titles_of_old_disk};
 use harrow_payments::wallet::restoring as wallet;
-pub use harrow_payments::wallet::restoring::{Placed, has_unpaused_order, sales_in_doubt};
+pub use harrow_payments::wallet::restoring::{Placed, has_unpaused_order};
 use harrow_post::rows as post;
 pub use harrow_post::rows::Spare;
 

@@ -63,6 +63,10 @@ impl Inbox {
         self.texts.keys().map(|&number| self.entry(number))
     }
 
+    pub fn last(&self, count: usize) -> impl Iterator<Item = InboxEntry> {
+        self.texts.keys().rev().take(count).rev().map(|&number| self.entry(number))
+    }
+
     pub fn unordered(&self) -> impl Iterator<Item = InboxEntry> {
         self.texts
             .iter()

@@ -252,6 +252,10 @@ impl Fate {
             0xa0 => LOCAL,              // LINES
             0xa1 => LOCAL.named(Calls), // CALLS
             0xa2 => OWN.named(Wardens), // WARDENS
+            0xa8 => OWN.named(Sales),   // BILLS, as their customer has them
+            0xa9 => OWN.named(Sales),   // NEWS
+            0xaa => WALLET,             // TOLD
+            0xab => OWN,                // DISMISSED
 
             0xf0 => LOCAL, // LABEL
             0xf1 => LOCAL, // PROFILE

@@ -1,21 +1,21 @@
-//! A bill is a sale by radio that never lapses. The seller's till says when it is paid. The customer has only its text, and
-//! works out what is still owed from their own payments and the seller's later texts.
+//! A bill is a sale by radio that never lapses. The seller's till says when it is paid. The customer keeps a
+//! [record](harrow_node::bills) of it, which `requests.rs` holds to the till's.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use aide::axum::ApiRouter;
-use aide::axum::routing::get;
+use aide::axum::routing::{get, post};
 use axum::Json;
 use axum::extract::Query;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::http::StatusCode;
 use harrow_base::RequestId;
 use harrow_base::disk::Writes;
-use harrow_charter::{Amount, MemberId};
-use harrow_member::requests::{Asked, Closed, Dealings, Standing};
+use harrow_charter::MemberId;
+use harrow_member::requests::{Closed, Dealings, Standing};
 use harrow_node::pairing::BILLS;
-use harrow_node::{Handset, Novelty, Purchase, Text};
+use harrow_node::{Handset, Novelty, Purchase};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -50,8 +50,8 @@ pub struct Bill {
 /// A bill or another request by radio, as its customer has it.
 #[derive(Serialize, JsonSchema)]
 struct Request {
-    /// That of its text in the inbox.
-    number: u64,
+    /// That of its text in the inbox. A bill outlasts its text, and then has none.
+    number: Option<u64>,
     sale: u64,
     note: String,
     given: i128,
@@ -72,15 +72,43 @@ struct Stall {
     with: String,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Dismissal {
+    pub member: Option<String>,
+    pub payee: String,
+    pub sale: u64,
+}
+
 pub fn routes() -> ApiRouter<Arc<Household>> {
-    ApiRouter::new().api_route("/v1/bills", get(list).post(send)).api_route("/v1/requests", get(requests))
+    ApiRouter::new()
+        .api_route("/v1/bills", get(list).post(send))
+        .api_route("/v1/bills/dismiss", post(dismiss))
+        .api_route("/v1/requests", get(requests))
+}
+
+/// For a bill that the member does not owe, or has paid in another way, and that its sender does not withdraw.
+async fn dismiss(caller: Caller, form: Result<Json<Dismissal>, JsonRejection>) -> Reply<Bills> {
+    let Json(Dismissal { member, payee, sale }) = form?;
+    let (own, payee) = (caller.own("member", member.as_deref())?, caller.anyone("payee", &payee)?);
+    let ask = move |turn: Turn<Handset>| {
+        let mut subjects = Vec::from_iter(turn.node.bills().to(own).into_iter().map(|(subject, _)| subject));
+        subjects.retain(|it| (it.peer, it.sale.0) == (payee, sale));
+        if subjects.is_empty() {
+            let sentence = "sale: they have sent no bill with that number: pick one from the list of bills";
+            return Err(Problem(StatusCode::NOT_FOUND, sentence.into()));
+        }
+        subjects.into_iter().for_each(|subject| turn.node.dismiss_bill(turn.now, subject));
+        Ok(Json(Bills { sent: sent(&turn, own)?, to_pay: to_pay(&turn, own) }))
+    };
+    caller.handle.ask(ask).await?
 }
 
 async fn requests(caller: Caller, stall: Result<Query<Stall>, QueryRejection>) -> Reply<Vec<Request>> {
     let Query(Stall { member, with }) = stall?;
     let (own, stall) = (caller.own("member", member.as_deref())?, caller.anyone("with", &with)?);
     let form = |it: Standing| Request {
-        number: it.entry.number,
+        number: it.number,
         sale: it.asked.sale.0,
         note: it.asked.note.into(),
         given: it.given,
@@ -158,25 +186,19 @@ fn sent(turn: &Turn<Handset>, own: MemberId) -> Result<Vec<forms::Sale>, Problem
 }
 
 fn to_pay(turn: &Turn<Handset>, own: MemberId) -> Vec<Bill> {
-    let is_bill = |it: &Text| it.recipient == own && Asked::read(&it.body).is_some_and(|it| it.is_bill);
-    let billers =
-        BTreeSet::from_iter(turn.node.inbox().iter().filter(|it| is_bill(&it.text)).map(|it| it.text.sender));
-    let mut bills = BTreeMap::new();
-    for payee in billers {
-        let (dealings, mut seen) = (Dealings::of(turn.node, turn.now, own, payee), BTreeSet::new());
-        let open = dealings.requests().filter(|it| it.asked.is_bill && seen.insert(it.asked.sale));
-        for Standing { entry, asked, owed, paid_by_name_at, .. } in open.filter(|it| it.owed > Amount::ZERO) {
-            let bill = Bill {
-                payee: turn.node.charter().member(payee).name.into(),
-                sale: asked.sale.0,
-                amount: asked.amount.hundredths(),
-                owed: owed.hundredths(),
-                note: asked.note.into(),
-                at_s: entry.stored_at.as_secs_f64(),
-                paid_by_name_s: paid_by_name_at.map(|at| at.as_secs_f64()),
-            };
-            bills.insert(entry.number, bill);
-        }
-    }
-    bills.into_values().collect()
+    let (charter, dealings) = (turn.node.charter(), Dealings::with_billers(turn.node, turn.now, own));
+    let mut owed = Vec::from_iter(dealings.iter().flat_map(Dealings::bills_to_pay));
+    // A repair may have lost the amendment that admitted its sender.
+    owed.retain(|(_, it)| charter.is_member(it.subject.peer));
+    owed.sort_by_key(|(bill, _)| (bill.place, bill.came_at));
+    let form = |(_, Standing { subject, came_at, asked, owed, paid_by_name_at, .. })| Bill {
+        payee: charter.member(subject.peer).name.into(),
+        sale: asked.sale.0,
+        amount: asked.amount.hundredths(),
+        owed: owed.hundredths(),
+        note: asked.note.into(),
+        at_s: came_at.as_secs_f64(),
+        paid_by_name_s: paid_by_name_at.map(|at| at.as_secs_f64()),
+    };
+    owed.into_iter().map(form).collect()
 }

@@ -16,7 +16,7 @@ use axum::http::StatusCode;
 use harrow_base::disk::Writes;
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::wallet::Held;
-use harrow_node::pairing::{Booking, DayLine, SALES, Sale, Sums, TABLE, Till};
+use harrow_node::pairing::{Booking, DayLine, Entry, SALES, Sale, Sums, TABLE, Till};
 use harrow_node::{Handset, SaleNumber};
 use jiff::tz::TimeZone;
 use schemars::JsonSchema;
@@ -232,11 +232,14 @@ fn list_trade(
         lines.rev().filter(|line| finds(line.entry.customer) || number.is_some() && number == sale_of(line));
     let (refunds, paid): (Vec<_>, Vec<_>) = found.partition(|line| line.entry.refund.is_some());
     let mut paid = Vec::from_iter(paid.into_iter().filter_map(taking_of));
-    // A new part changes the lines of the earlier ones. They are in none of this answer's sums.
-    if listing.since_tick.is_some() && listing.day.is_none() && !sells_only {
-        let sales = BTreeSet::from_iter(paid.iter().filter_map(|it| it.for_id));
+    // A new part or refund changes the lines of its sale's other parts. They are in none of this answer's sums.
+    if listing.since_tick.is_some() && listing.day.is_none() {
+        let changed = paid.iter().copied().chain(refunds.iter().copied().filter_map(taking_of));
+        let sales = BTreeSet::from_iter(changed.filter_map(|it| it.for_id));
+        let listed = BTreeSet::from_iter(paid.iter().map(|it| Entry::of(&it.taking)));
         let parts = till.paid.iter().rev().filter(|it| it.for_id.is_some_and(|id| sales.contains(&id)));
-        let earlier = parts.filter(|it| it.is_trade() && !named.contains(&(it.taking.payer, it.taking.seq)));
+        let is_due = |entry| !listed.contains(&entry) && period.may_show(entry);
+        let earlier = parts.filter(|it| it.is_trade() && is_due(Entry::of(&it.taking)));
         paid.extend(earlier.filter(|it| finds(it.taking.payer) || number == it.for_sale.map(|it| it.0)));
     }
     let refund = |line| forms.refund(line, taking_of(line), times.get(&line.entry).copied());

@@ -1,13 +1,10 @@
-//! Which payments count towards a sale, and when they have paid it.
+//! Which payments count towards a sale.
 //!
 //! A payer with altered firmware can say anything to a till, and only the certified order is the same for all who see it.
 //! So a sale is paid only by orders that bear its number, which [no other sale has](super::Leases). Any disk that holds
 //! the sale can tell that from the certificate alone.
 
-use alloc::vec::Vec;
-
 use harrow_base::{Duration, Time};
-use harrow_charter::Amount;
 use serde::{Deserialize, Serialize};
 
 use super::Tick;
@@ -49,18 +46,6 @@ pub struct Tender<'a> {
     pub certified: Tick,
     /// Its stamp, if it may be an old one that the handset had forgotten.
     pub recovered_from: Option<Stamp>,
-    /// Those that have moved money or still may, each with the tick at which it was asked for.
-    pub refunds: Vec<(Tick, Amount)>,
-}
-
-impl Tender<'_> {
-    /// Whether a sum that comes at this tick pays the price, with what the stall still holds of the `earlier` parts.
-    /// A refund after that is a return of goods, and leaves nothing owing.
-    pub fn makes_up(price: Amount, earlier: &[Self], sum: i128, at: Tick) -> bool {
-        let refunds = earlier.iter().flat_map(|it| &it.refunds).filter(|(asked, _)| *asked < at);
-        let given_back: i128 = refunds.map(|&(_, amount)| i128::from(amount)).sum();
-        earlier.iter().map(|it| it.order.amount()).sum::<i128>() - given_back + sum >= price.into()
-    }
 }
 
 impl SaleOpening {

@@ -57,6 +57,13 @@ pub struct Held {
 }
 
 impl Held {
+    /// Whether it may have been made later on the day of its stamp. A reissued certificate bears the earliest of its orders'.
+    pub fn has_rough_stamp(&self, charter: &Charter) -> bool {
+        self.is_recovered
+            && Certificate::from_stored(&self.taking.certificate, charter)
+                .is_ok_and(|it| it.batch.orders.len() > 1)
+    }
+
     fn total(&self) -> Total {
         Total::of(self.taking.payer, self.taking.seq, self.taking.amount)
     }
@@ -375,6 +382,22 @@ impl Takings {
             self.total += if is_in_base { Total::ZERO } else { stored.total() };
         }
         Counted(order)
+    }
+
+    /// Keeps a certificate of one held payment alone, in place of the one that it has. Says whether it is such a certificate.
+    pub fn restamp(&mut self, cx: &mut Context, certificate: Verified<&Certificate>) -> bool {
+        let &[order @ Order { payer, seq, .. }] = &certificate.batch.orders[..] else { return false };
+        let is_held = certificate.batch.ward == self.ward
+            && certificate.certifies(0)
+            && self.counted(payer, seq, cx.charter).is_some_and(|it| *it == order);
+        if let Some(held) = self.held.get_mut(&(payer, seq)).filter(|_| is_held) {
+            let seats = cx.charter.witnesses(payer);
+            held.taking.signers = certificate.tally.backers(0).iter().map(|seat| seats[seat]).collect();
+            (held.stamp, held.taking.certificate) =
+                (certificate.batch.stamp, certificate.to_stored(cx.charter));
+            held.save(cx.writes);
+        }
+        is_held
     }
 
     pub fn certificate(&self, payer: MemberId, seq: Seq, charter: &Charter) -> Option<Certificate> {

@@ -22,6 +22,12 @@ const toPay = ({ payee, sale, owed, note, at_s, paid_by_name_s }) =>
     [time(at_s), note && [" · ", theirs(note)], paid_by_name_s != null && [" · ", h("span.undelivered", {}, paidByName(paid_by_name_s))]],
     h("span.sum", {}, t`Pay ${money(owed)}`));
 
+/** @param {Bill} bill */
+const toDismiss = ({ payee, sale, owed, note }) =>
+  h("li", {}, h("div.row", {},
+    h("div.grow", {}, h("strong", {}, theirs(payee)), h("span.sum", {}, money(owed)), note && h("small.wraps", {}, theirs(note))),
+    h("div.end", {}, action(t`Take it off`, () => post("/v1/bills/dismiss", { payee, sale }).then(wake), ".danger.small"))));
+
 /** @param {Sent} bill */
 const sentRow = ({ id, customer, amount, owed, note, at_s, may_be_paid, order_from }) =>
   h("li", {}, h("div.row", {},
@@ -31,15 +37,20 @@ const sentRow = ({ id, customer, amount, owed, note, at_s, may_be_paid, order_fr
 
 export function bills() {
   const owed = h("ul.rows.statement", { "aria-label": t`To pay`, "data-empty": t`You have no bill to pay.` });
+  const unwanted = h("ul.rows");
+  const dismissing = h("details", {}, h("summary", {}, t`A bill that you do not owe`),
+    h("div.stack", {}, h("p", {}, t`Ask its sender to withdraw it. If you take it off this list yourself, they are not told.`), unwanted));
   const sent = h("ul.rows", { "aria-label": t`Sent`, "data-empty": t`None is waiting.` });
   return {
     title: t`Bills`,
     back: link("pay"),
     tab: "pay",
-    body: [h("h2", {}, t`To pay`), owed, h("h2", {}, t`Sent, and not paid`), sent, h("a.button", { href: link("bill") }, t`Send a bill`)],
+    body: [h("h2", {}, t`To pay`), owed, dismissing, h("h2", {}, t`Sent, and not paid`), sent, h("a.button", { href: link("bill") }, t`Send a bill`)],
     async refresh() {
       const found = await get("/v1/bills");
       showEach(owed, found.to_pay, toPay);
+      showEach(unwanted, found.to_pay, toDismiss);
+      dismissing.hidden = found.to_pay.length === 0;
       showEach(sent, found.sent, sentRow);
     },
   };

@@ -8,14 +8,14 @@ import { rich, t } from "../shared/phrases.js";
 import { link } from "../shared/shell.js";
 import { nameToday, stateBadge, time } from "./me.js";
 
-/** @typedef {{ number: number, note: string, sale: number, given: number, owed: number, lapsed: boolean, closed: string | null, state: string | null,
+/** @typedef {{ number: number | null, note: string, sale: number, given: number, owed: number, lapsed: boolean, closed: string | null, state: string | null,
  *   paid_before_s: number | null, paid_by_name_s: number | null }} Standing */
 
 /** The status of an answer about a newcomer whom the handset has yet to hear of. */
 const UNKNOWN_NAME = 422;
 
-/** The texts that a till writes, as crates/member/src/requests.rs words them on the air. */
-const OF_A_TILL = /^(Please pay|Bill: please pay|Cancelled: do not pay|Someone else has paid ([\d.]+) of) ([\d.]+)(?: for (.+))? \(sale (\d+)\)$/s;
+/** The texts about a request, as crates/node/src/bills/words.rs words them on the air. */
+const OF_A_TILL = /^(Please pay|Bill: please pay|Cancelled: do not pay|My handset was restored: is there news of the bill for|(?:Someone else has paid|Refunded, and owed again:) ([\d.]+) of) ([\d.]+)(?: for (.+))? \(sale (\d+)(?:, update \d+)?\)$/s;
 
 /**
  * A text as it is shown: a till's is in the reader's language, and any other as it was written.
@@ -25,6 +25,8 @@ export function wordsOf(body) {
   const [, lead, part, sum, note, sale] = body.match(OF_A_TILL) ?? [];
   if (!lead) return body;
   const price = note ? [sum, rich` for ${theirs(note)}`] : sum;
+  if (lead.startsWith("My")) return rich`My handset was restored: is there news of the bill for ${price} (sale ${sale})`;
+  if (lead.startsWith("Refunded")) return rich`Refunded, and owed again: ${part} of ${price} (sale ${sale})`;
   if (part) return rich`Someone else has paid ${part} of ${price} (sale ${sale})`;
   if (lead.startsWith("Cancelled")) return rich`Cancelled: do not pay ${price} (sale ${sale})`;
   return lead.startsWith("Bill") ? rich`Bill: please pay ${price} (sale ${sale})` : rich`Please pay ${price} (sale ${sale})`;

@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 
 pub use super::purse::day::cursors::{CURSORS, Cursors, OLD_CURSORS};
 pub use super::purse::day::{Booking, DayBook, DayLine, Entry, GivenBack, RefundTicks, Source, Sums};
+pub use super::settlement::Tally;
+use super::settlement::{IsRough, Part, Settlement};
 use super::today::STAMP_LEAD_MAX;
 use super::{LinkedOrder, Origin, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
 use crate::papers::{Certificate, Order, SaleNumber, Stamp};
@@ -171,6 +173,10 @@ pub struct Paid {
     pub sale_end: Option<SaleEnd>,
     /// Nothing proves that it is newer than that sale, so the till must not call the sale paid.
     pub is_only_received: bool,
+    /// The hundredths of it that have been refunded, and are owed again since that sale's price was not made up by then.
+    pub undone: u64,
+    /// It may have been made before the handset started, so another disk may have seen it.
+    pub was_fetched: bool,
     /// It gives back the member's own payment at this number.
     pub refund_of: Option<Seq>,
     pub payers_note: String,
@@ -284,7 +290,13 @@ impl Till {
         let untold = takings.iter().filter(|held| link_of(&held.taking).is_none());
         let implied = Vec::from_iter(untold.filter_map(|held| implied_link(held, &sales, &numbers, charter)));
         let links = own.into_iter().flat_map(|purse| purse.till.links.iter()).chain(&implied).collect();
-        let mut till = Self::pair(sales, &takings, links, wallet.given_back(seller), is_wanted);
+        let mut till = Self::pair(
+            sales,
+            &takings,
+            links,
+            (wallet.given_back(seller), &|it| it.has_rough_stamp(charter)),
+            is_wanted,
+        );
 
         for paid in &mut till.paid {
             let Some((purse, held)) = own.zip(wallet.held(&paid.taking)) else { continue };
@@ -348,21 +360,14 @@ impl Till {
         for_bills.filter_map(|it| it.sale_end.as_mut()).for_each(|end| end.may_be_lapse = false);
     }
 
-    /// The takings that were made for this sale, oldest first.
-    fn parts_of(&self, sale: RequestId) -> impl Iterator<Item = &Paid> {
-        self.paid.iter().filter(move |it| it.for_id == Some(sale))
-    }
-
-    /// The payer of each part, and the hundredths of it that count towards the price. A refund reopens no paid sale.
-    pub fn shares_of(&self, sale: RequestId) -> Vec<(MemberId, u64)> {
-        let is_unpaid = self.parts_of(sale).all(|it| it.sale.is_none());
-        let share = |Paid { taking, .. }: &Paid| {
-            let refunds = self.refunds.iter().map(|it| &it.entry);
-            let own = refunds.filter(|it| is_unpaid && (it.customer, it.seq) == (taking.payer, taking.seq));
-            let refunded = own.map(|it| it.amount.hundredths()).sum();
-            (taking.payer, taking.amount.hundredths().saturating_sub(refunded))
+    /// By the id of each sale that has a listed part, and a customer.
+    pub fn tallies(&self, customer_of: impl Fn(RequestId) -> Option<MemberId>) -> BTreeMap<RequestId, Tally> {
+        let mut parts = BTreeMap::<_, Vec<_>>::new();
+        self.paid.iter().for_each(|paid| parts.entry(paid.for_id).or_default().push(paid));
+        let tally = |(id, parts): (Option<_>, Vec<_>)| {
+            Some((id?, Tally::of(&parts, &self.refunds, customer_of(id?)?)))
         };
-        self.parts_of(sale).map(share).collect()
+        parts.into_iter().filter_map(tally).collect()
     }
 
     /// `takings` are oldest first.
@@ -370,7 +375,7 @@ impl Till {
         sales: Vec<Sale>,
         takings: &[&Held],
         mut links: Vec<&LinkedOrder>,
-        refunds: Vec<GivenBack>,
+        (refunds, is_rough): (Vec<GivenBack>, IsRough),
         is_wanted: impl Fn(&Held, Option<SaleNumber>) -> bool,
     ) -> Self {
         let mut accounts = Vec::from_iter(sales.iter().map(|_| Account::default()));
@@ -392,18 +397,11 @@ impl Till {
         let held_of = |it: &LinkedOrder| Some(takings[*places.get(&(it.order.payer, it.order.seq))?]);
         links.sort_by_cached_key(|it| (tied_at(it), held_of(it).map(|held| held.received_on)));
         let mut refunds_of = BTreeMap::<_, Vec<_>>::new();
-        for GivenBack { entry, ticks, .. } in &refunds {
-            refunds_of.entry((entry.customer, entry.seq)).or_default().push((*ticks, entry.amount));
+        for refund in &refunds {
+            refunds_of.entry((refund.entry.customer, refund.entry.seq)).or_default().push(refund);
         }
-        // The till can learn of another disk's refund after a part that was paid later.
-        let asked_at = |ticks: RefundTicks, sale: usize| {
-            let Some(made_on) = ticks.made_on else { return ticks.asked };
-            let parts = links.iter().filter(|it| it.sale() == Some(sales[sale].number));
-            let parts = parts.filter_map(|it| held_of(it));
-            let paid_on = |it: &Held| if it.is_recovered { it.stamp.time() } else { it.received_on };
-            let later = parts.filter(|it| paid_on(it) > made_on + STAMP_LEAD_MAX);
-            later.map(|it| Tick(it.arrived.0.saturating_sub(1))).fold(ticks.asked, Tick::min)
-        };
+        let given_back =
+            |it: &Held| refunds_of.get(&(it.taking.payer, it.taking.seq)).map_or(&[][..], Vec::as_slice);
         // The taking that paid an older sale than this may have been dropped.
         let latest = LinkedOrder::latest_for_sales(links.iter().copied());
         let whole_from = latest.get(SALES_KEPT - 1).and_then(|it| it.certified);
@@ -422,41 +420,29 @@ impl Till {
             let Some(at) = named else { continue };
             let (sale, account) = (&sales[at], &mut accounts[at]);
             let (order, recovered_from) = (&linked.order, recovered_from(held).map(Stamp::at));
-            let given_back = |it: &Order| refunds_of.get(&(it.payer, it.seq)).into_iter().flatten();
-            let refunds = given_back(order).map(|&(ticks, amount)| (asked_at(ticks, at), amount)).collect();
-            let tender = Tender { order, certified, recovered_from, refunds };
+            let tender = Tender { order, certified, recovered_from };
             let verdict = sale.opening.accepts(sale.number, sale.opened_on, &tender);
             account.may_be_paid |= verdict.is_none();
             if verdict == Some(true) {
-                let makes_up = || {
-                    let is_just_before = |ticks: RefundTicks| {
-                        asked_at(ticks, at) == tied_at(linked)
-                            && ticks.moved.is_some_and(|(_, date)| date < held.received_on)
-                    };
-                    let refunds = account.parts.iter().flat_map(|part| given_back(part.order));
-                    let just_before = refunds.filter(|it| is_just_before(it.0)).map(|it| i128::from(it.1));
-                    let sum = order.amount() - just_before.sum::<i128>();
-                    Tender::makes_up(sale.amount, &account.parts, sum, tied_at(linked))
-                };
-                (tie.sale, tie.settles) = (Some(at), !account.is_paid && makes_up());
-                account.is_paid |= tie.settles;
+                let part = Part { held, tied: tied_at(linked), refunds: given_back(held) };
+                (tie.sale, tie.settles) = (Some(at), account.parts.add(part, sale.amount, is_rough));
                 tie.is_only_received = sale.opening.is_only_received(tied_at(linked));
-                account.parts.push(tender);
             }
         }
         // An order that would leave some of the price unpaid must not look like one that settles it.
         for (at, order) in in_hand {
-            if Tender::makes_up(sales[at].amount, &accounts[at].parts, order.amount(), Tick(u64::MAX)) {
+            if accounts[at].parts.held() + order.amount() >= sales[at].amount.into() {
                 accounts[at].order_from = Some(order.payer);
             }
         }
 
         let mut unpaid = Vec::new();
         for (sale, account) in sales.iter().zip(&mut accounts) {
-            if !account.is_paid && whole_from <= Some(sale.opening.tick) {
+            if !account.parts.is_paid() && whole_from <= Some(sale.opening.tick) {
                 let Account { order_from, may_be_paid, .. } = *account;
-                let may_be_paid =
-                    may_be_paid || matches!(sale.opening.origin, Origin::Untagged { may_be_paid: true, .. });
+                let may_be_paid = may_be_paid
+                    || account.parts.may_be_paid(sale.amount)
+                    || matches!(sale.opening.origin, Origin::Untagged { may_be_paid: true, .. });
                 unpaid.push(Unpaid { sale: sale.clone(), order_from, may_be_paid });
                 account.is_listed = true;
             }
@@ -468,7 +454,9 @@ impl Till {
         }
         let is_listed = |tie: &Tie| tie.is_wanted || tie.sale.is_some_and(|at| accounts[at].is_listed);
         let listed = ties.iter().zip(takings).filter(|(tie, _)| is_listed(tie));
-        Self { paid: listed.map(|(tie, held)| tie.describe(held, &sales)).collect(), unpaid, refunds }
+        let undone = |tie: &Tie, held| tie.sale.map_or(0, |at| accounts[at].parts.undone(given_back(held)));
+        let paid = listed.map(|(tie, held)| tie.describe(held, &sales, undone(tie, held))).collect();
+        Self { paid, unpaid, refunds }
     }
 }
 
@@ -483,8 +471,7 @@ enum Clue {
 #[derive(Default)]
 struct Account<'a> {
     /// The payments that were made for it.
-    parts: Vec<Tender<'a>>,
-    is_paid: bool,
+    parts: Settlement<'a>,
     order_from: Option<MemberId>,
     may_be_paid: bool,
     /// Its takings are to be listed.
@@ -504,7 +491,7 @@ struct Tie<'a> {
 }
 
 impl Tie<'_> {
-    fn describe(&self, held: &Held, sales: &[Sale]) -> Paid {
+    fn describe(&self, held: &Held, sales: &[Sale], undone: u64) -> Paid {
         let (sale, memo) = (self.sale.map(|at| &sales[at]), self.linked.map(|linked| &linked.memo));
         Paid {
             taking: held.taking.clone(),
@@ -516,6 +503,8 @@ impl Tie<'_> {
             price: sale.map(|sale| sale.amount),
             sale_end: sale.and_then(|sale| sale.end_before(held, self.settles)),
             is_only_received: self.is_only_received,
+            undone,
+            was_fetched: held.is_recovered,
             refund_of: memo.and_then(|memo| memo.paid_for.refund_of()),
             payers_note: memo.map(|memo| memo.note.clone()).unwrap_or_default(),
             is_recovered: held.is_recovered && sale.is_none(),

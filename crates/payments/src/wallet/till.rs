@@ -22,6 +22,7 @@ use super::checker::{Checker, Demand, Standing};
 use super::drawer::Drawer;
 use super::links::{LinkedOrder, Links, is_borne_out};
 use super::pairing::{SALES, Sale};
+use super::purse::stamps::Stamps;
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
 use super::sales::Ticker;
 use super::shortfall::are_fetched;
@@ -52,6 +53,9 @@ pub struct Till {
     /// One for each ward.
     pub drawers: Vec<Drawer>,
     pub links: Links,
+    pub(super) stamps: Stamps,
+    /// How many takings it has stored that may be older than the start.
+    pub(super) recovered_since_start: usize,
     pub(super) suspicion: Suspicion,
     ticker: Ticker,
     pub started_at: Time,
@@ -105,6 +109,8 @@ impl Till {
             checker: Checker::new(turn.now, Standing::Checked),
             drawers,
             links,
+            stamps: Stamps::default(),
+            recovered_since_start: 0,
             suspicion: Suspicion::load(member, disk)?,
             ticker: Ticker::load(member, disk)?,
             started_at,
@@ -210,6 +216,11 @@ impl Till {
                 Some(counted) => Some(Arrival::Held(counted)),
                 None => {
                     let Some(certificate) = heard.verify(turn) else { return false };
+                    if self.stamps.wants((order.payer, order.seq))
+                        && drawer.held.restamp(&mut turn.context(), certificate)
+                    {
+                        self.stamps.note_arrival(turn.now, (order.payer, order.seq));
+                    }
                     drawer.held.judge(certificate, place, &turn.context())
                 }
             };
@@ -380,6 +391,7 @@ impl Till {
         if drawer.backfill.note_arrival(turn.now, (order.payer, order.seq)) {
             drawer.backfilled += order.amount();
         }
+        self.recovered_since_start += usize::from(labels.is_recovered);
         let counted = drawer.held.store(&mut turn.context(), taking, labels);
         if drawer.archive_old(turn, &mut self.links) == Err(NeedsCheck) {
             self.checker.recheck(turn.now, Demand::Routine);
@@ -449,7 +461,13 @@ impl Till {
 
     pub fn due(&self) -> Option<Time> {
         let fetches = self.drawers.iter().flat_map(|drawer| [drawer.backfill.due(), drawer.shortfall.due()]);
-        earliest([self.unseen.due(), self.receipts.due(), self.check_due(), fetches.flatten().min()])
+        earliest([
+            self.unseen.due(),
+            self.receipts.due(),
+            self.check_due(),
+            self.stamps.due(),
+            fetches.flatten().min(),
+        ])
     }
 }
 

@@ -137,18 +137,28 @@ fn received(device: &Device, own: MemberId, number: u64) -> Option<Form> {
         form = form.soft(format!("Also to {}", Vec::from_iter(others.map(|it| device.name(it))).join(", ")));
     }
     form = form.soft(format!("Written: {}", age(device.now, written_at)));
+    let mut deletion = "Delete";
     if Asked::read(&entry.text.body).is_some() {
         let dealings = Dealings::of(device.handset()?, device.now, own, peer);
-        form = request(form, dealings.requests().find(|it| it.entry.number == number)?);
+        let standing = dealings.requests().find(|it| it.number == Some(number))?;
+        if is_owed_bill(&standing) {
+            deletion = "Delete this unpaid bill";
+        }
+        form = request(form, standing);
     }
     let reply =
         if group.is_some() { format!("Reply to {} alone", device.name(peer)) } else { "Reply".into() };
     let form = form.choice(reply, move |_, _| Ok(Step::Replace(Texts(Page::Write(peer)))));
-    Some(form.choice("Delete", move |device, _| delete(device, [number].into(), [].into())))
+    Some(form.choice(deletion, move |device, _| delete(device, [number].into(), [].into())))
 }
 
-fn request(form: Form, Standing { entry, asked, given, owed: amount, has_lapsed, .. }: Standing) -> Form {
-    let Text { sender: payee, recipient: payer, .. } = entry.text;
+/// A payment that is pending may yet be refused. This handset shows a bill only by its text.
+fn is_owed_bill(it: &Standing) -> bool {
+    it.asked.is_bill && (it.owed > Amount::ZERO || it.closed.is_none() && it.is_pending)
+}
+
+fn request(form: Form, Standing { subject, asked, given, owed: amount, has_lapsed, .. }: Standing) -> Form {
+    let (payer, payee) = (subject.own, subject.peer);
     let form = form.when(given > 0, |form| {
         form.styled(Style::Warning, format!("Your payments for it come to {}.", money::show(given)))
     });
@@ -200,13 +210,19 @@ fn write(device: &Device, sender: MemberId, recipient: MemberId) -> Form {
     )
 }
 
-/// The oldest that have been read, and the oldest that have been delivered. A bill stays.
+/// The oldest that have been read, and the oldest that have been delivered. A bill stays while it is owed.
 fn prune(device: &Device, own: MemberId) -> Option<Form> {
     let post = post(device)?;
     let is_read = |it: &Heading| it.own == own && it.id < device.first_unread(own, it.peer);
-    let is_bill = |it: &Heading| Asked::read(&post.inbox_entry(it).text.body).is_some_and(|it| it.is_bill);
+    let dealings = Dealings::with_billers(device.handset()?, device.now, own);
+    let owed = dealings.iter().flat_map(Dealings::requests).filter(is_owed_bill);
+    let owed = BTreeSet::from_iter(owed.filter_map(|it| it.number));
     let mut oldest = Vec::from_iter(
-        post.received(is_read).into_iter().filter(|it| !is_bill(it)).take(PRUNED).map(|it| (it, true)),
+        post.received(is_read)
+            .into_iter()
+            .filter(|it| !owed.contains(&it.id))
+            .take(PRUNED)
+            .map(|it| (it, true)),
     );
     let sent = post.sent(|it| it.own == own).into_iter().filter(|it| post.outbox_entry(it).delivered);
     oldest.extend(sent.take(PRUNED).map(|it| (it, false)));

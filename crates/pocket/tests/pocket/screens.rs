@@ -107,6 +107,36 @@ fn a_request_that_is_cancelled_or_has_lapsed_cannot_be_paid_and_a_bill_can() -> 
 }
 
 #[test]
+fn deleting_old_texts_spares_a_bill_that_is_owed_and_revives_none_that_was_withdrawn() -> Result<(), Stuck> {
+    let mut valley = Valley::with_ada(SECTORS)?;
+    let bill = |sale, hundredths: u64| Asked {
+        amount: hundredths.try_into().unwrap(),
+        note: "",
+        sale: SaleNumber::drawn(sale),
+        is_bill: true,
+    };
+    let (withdrawn, owed) = (bill(1, 3000), bill(2, 700));
+    for words in [withdrawn.words(), owed.words(), withdrawn.cancellation()] {
+        valley.stall_writes("Ada", &words);
+    }
+    valley.run_for(Duration::from_secs(200));
+    valley.read_text("Bruno", "Cancelled")?;
+    valley.choose("Delete")?;
+    assert_shows(&valley.choose("Bill: please pay 30.00")?, "It is cancelled");
+
+    valley.go_home()?;
+    for choice in ["More", "Delete old texts", "Delete them"] {
+        valley.choose(choice)?;
+    }
+    valley.go_home()?;
+    valley.choose("Texts")?;
+    valley.choose("Bruno")?;
+    assert_shows(&valley.choose("Bill: please pay 7.00")?, "Pay 7.00 Reply Delete this unpaid bill");
+    assert!(!valley.press(Key::Back)?.to_string().contains("30.00"));
+    Ok(())
+}
+
+#[test]
 fn a_request_that_is_withdrawn_at_the_last_step_is_not_paid() -> Result<(), Stuck> {
     let mut valley = Valley::with_ada(SECTORS)?;
     let asked = ask(&mut valley, 380, "");

@@ -35,6 +35,11 @@ impl Post {
         self.inbox.entries().collect()
     }
 
+    /// The last so many of those, one at a time.
+    pub fn last_received(&self, count: usize) -> impl Iterator<Item = InboxEntry> {
+        self.inbox.last(count)
+    }
+
     /// Those of the inbox that are marked.
     pub fn unordered(&self) -> Vec<InboxEntry> {
         self.inbox.unordered().collect()

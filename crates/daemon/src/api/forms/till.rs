@@ -146,7 +146,7 @@ pub(crate) fn refunded_elsewhere(handset: &Handset, seller: MemberId, customer: 
 impl TillRefunds {
     fn new(handset: &Handset, given_back: &[GivenBack]) -> Self {
         let mut sums = BTreeMap::<_, RefundSums>::new();
-        for GivenBack { source, entry, ticks } in given_back {
+        for GivenBack { source, entry, ticks, .. } in given_back {
             let (sums, amount) =
                 (sums.entry((entry.customer, entry.seq)).or_default(), entry.amount.hundredths());
             sums.asked += amount;

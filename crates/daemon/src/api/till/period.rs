@@ -1,6 +1,6 @@
 //! The lines of a till that a listing asks for. The till's page, its export and the command line all show these.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use axum::http::StatusCode;
@@ -25,6 +25,8 @@ pub struct Period {
     pub next_tick: Tick,
     pub may_be_incomplete: bool,
     pub has_open_day: bool,
+    /// The open day's lines, if the ended days are hidden.
+    visible: Option<BTreeSet<Entry>>,
 }
 
 impl Period {
@@ -40,6 +42,7 @@ impl Period {
             Cursors::load(own, &book, &turn.store.table(CURSORS.prefix)?).map_err(anyhow::Error::from)?;
         let DayBook { ended: mut days, open, whole_from, may_lack_any_day, first_tick, .. } = book;
         let open_id = open.began_on;
+        let visible = hides_ended_days.then(|| open.lines.iter().map(|line| line.entry).collect());
         // A date that has a day may have had another, whose takings a later day lists as earlier ones, or lacks.
         let last_date = |day: &Day| day.lines.iter().map(|line| line.date).fold(day.dated_on, Time::max);
         let is_later = |day: &&Day| span_s.is_some_and(|it| last_date(day).as_secs_f64() >= it.start);
@@ -103,7 +106,13 @@ impl Period {
             first_tick,
             next_tick,
             days,
+            visible,
         })
+    }
+
+    /// Whether the caller may see a line that was not asked for.
+    pub fn may_show(&self, entry: Entry) -> bool {
+        self.visible.as_ref().is_none_or(|visible| visible.contains(&entry))
     }
 
     pub fn sums(&self) -> Sums {

@@ -136,7 +136,6 @@ export default {
   "Texts may be lost, with any that were waiting to go.": "قد تكون ضاعت رسائل، ومنها ما كان ينتظر الإرسال.",
   "Payments that were waiting to go may be lost, and the notes of earlier payments and sales.": "قد تكون ضاعت الدفعات التي كانت تنتظر الإرسال، وملاحظات الدفعات والمبيعات السابقة.",
   "Receipts and the till's ended days may be lost.": "قد تكون ضاعت إيصالات وأيام منتهية من الصندوق.",
-  "Some bills that were paid in parts are only on the shelf: see there whether anything is still owed.": "بعض الفواتير التي دُفعت على أجزاء موجودة على الرف فقط: انظر هناك هل بقي شيء مستحق.",
   "Open sales and bills may be lost.": "قد تكون ضاعت مبيعات وفواتير مفتوحة.",
   "Standing orders may be lost: set up again any that is missing.": "قد تكون ضاعت أوامر دائمة: أنشئ من جديد ما تفقده منها.",
   "Standing orders are paused until you keep them.": "الأوامر الدائمة موقوفة حتى تُبقيها.",

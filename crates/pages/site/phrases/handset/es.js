@@ -136,7 +136,6 @@ export default {
   "Texts may be lost, with any that were waiting to go.": "Pueden haberse perdido mensajes, también los que esperaban para salir.",
   "Payments that were waiting to go may be lost, and the notes of earlier payments and sales.": "Pueden haberse perdido los pagos que esperaban para salir, y las notas de pagos y ventas anteriores.",
   "Receipts and the till's ended days may be lost.": "Pueden haberse perdido recibos y días cerrados de la caja.",
-  "Some bills that were paid in parts are only on the shelf: see there whether anything is still owed.": "Algunas facturas pagadas por partes están solo en el estante: mira allí si aún se debe algo.",
   "Open sales and bills may be lost.": "Pueden haberse perdido ventas y facturas abiertas.",
   "Standing orders may be lost: set up again any that is missing.": "Pueden haberse perdido pagos fijos: vuelve a crear el que falte.",
   "Standing orders are paused until you keep them.": "Los pagos fijos están en pausa hasta que los mantengas.",

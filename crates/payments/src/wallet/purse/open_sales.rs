@@ -1,7 +1,7 @@
 //! The sales and bills that outlast their wallet, when that is damaged or put on a shelf.
 //!
 //! An order bears its sale's number, which no other sale has. So any disk can tell from the certificates whether the sale is paid,
-//! and a till that may lack some says that it cannot tell. The exception is a sale with a refunded part: see [`sales_in_doubt`].
+//! and a till that may lack some says that it cannot tell. No certificate shows that a sale was cancelled, so that crosses too.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -29,42 +29,39 @@ pub(super) fn paid_outright(rows: &Disk) -> impl Fn(&Sale) -> bool + use<> {
     }
 }
 
-/// Those that may still be paid. An earlier release's number may be another sale's too, so no other disk can judge it.
+/// Whether open or cancelled. An earlier release's number may be another sale's too, so no other disk can judge it.
 fn unpaid(rows: &Disk) -> Vec<Sale> {
     let (is_paid, sales) = (paid_outright(rows), SALES.rows(rows).flatten().map(|(_, sale)| sale));
-    sales.filter(|sale| sale.is_open() && sale.number.is_unique() && !is_paid(sale)).collect()
-}
-
-/// The sales that no other wallet can judge, since only this one's ticks say whether a part was refunded before the last came.
-/// A damaged wallet may have lost the refund, so parts that add up to the price are enough.
-pub fn sales_in_doubt(rows: &Disk) -> BTreeSet<RequestId> {
-    let purchases = restoring::requests(rows).unwrap_or_default().into_values().map(|it| it.purchase);
-    let refunded: BTreeSet<_> =
-        purchases.filter_map(|it| Some((it.payer, it.payee, it.paid_for.refund_of()?))).collect();
-    let mut parts = BTreeMap::<_, (i128, bool)>::new();
-    for ((seller, ..), link) in LINKS.rows(rows).flatten().filter(|(_, link)| link.certified.is_some()) {
-        let (sum, has_refund) = parts.entry((seller, link.sale())).or_default();
-        *sum += link.order.amount();
-        *has_refund |= refunded.contains(&(seller, link.order.payer, link.order.seq));
-    }
-    let is_in_doubt = |sale: &Sale| {
-        let parts = parts.get(&(sale.seller, Some(sale.number)));
-        parts.is_some_and(|&(sum, has_refund)| has_refund || sum >= sale.amount.into())
-    };
-    unpaid(rows).into_iter().filter(is_in_doubt).map(|sale| sale.id).collect()
-}
-
-/// The unpaid sales that any wallet can judge.
-fn crossing(rows: &Disk) -> Vec<Sale> {
-    let in_doubt = sales_in_doubt(rows);
-    unpaid(rows).into_iter().filter(|sale| !in_doubt.contains(&sale.id)).collect()
+    sales.filter(|sale| sale.number.is_unique() && !is_paid(sale)).collect()
 }
 
 /// Leaves only the unpaid sales of a damaged disk. Any other would seem unpaid if its taking were lost.
 pub(super) fn salvage(rows: &mut Disk) {
-    let kept = crossing(rows);
+    let kept = unpaid(rows);
     rows.take_table(SALES.prefix);
     kept.iter().for_each(|sale| SALES.insert(rows, &sale.id, sale));
+}
+
+/// Cancels the sales of the `live` wallet that the `other` has cancelled, unless it has been paid their price. The other may
+/// have ended those only because it lacked the payments.
+pub(super) fn carry_cancellations(live: &mut Disk, other: &Disk) -> Result<(), Damaged> {
+    let ends = unpaid(other).into_iter().filter_map(|sale| Some((sale.number, sale.cancelled_at?)));
+    let (ends, mut paid) = (BTreeMap::from_iter(ends), BTreeMap::<_, i128>::new());
+    for (_, link) in LINKS.load::<Vec<_>>(live)?.into_iter().filter(|(_, link)| link.certified.is_some()) {
+        *paid.entry(link.sale()).or_default() += link.order.amount();
+    }
+    for (id, sale) in SALES.load::<Vec<_>>(live)?.into_iter().filter(|(_, sale)| sale.is_open()) {
+        let is_short = paid.get(&Some(sale.number)).is_none_or(|&sum| sum < sale.amount.into());
+        if let Some(&ended_at) = ends.get(&sale.number).filter(|_| is_short) {
+            tracing::info!(
+                member = sale.seller.0,
+                sale = id.0,
+                "a cancellation is carried over from a shelf"
+            );
+            SALES.insert(live, &id, &Sale { cancelled_at: Some(ended_at), ..sale });
+        }
+    }
+    Ok(())
 }
 
 /// Gives a member's `live` wallet the unpaid sales that only their `other` one has. It must have that one's takings already.
@@ -79,7 +76,9 @@ pub(super) fn carry(
     let numbers = BTreeSet::from_iter(own.values().map(|sale| sale.number));
     let (takings, links) = (restoring::takings(live)?, LINKS.load::<Vec<_>>(live)?);
     let (bills, next) = (BILLS.load::<BTreeMap<_, _>>(other)?, Ticker::load(member, live)?.next);
-    for sale in crossing(other).into_iter().filter(|sale| !numbers.contains(&sale.number)) {
+    // A withdrawn bill crosses so that no older backup can bring it back.
+    let crosses = |sale: &Sale| sale.is_open() || bills.contains_key(&(member, sale.id));
+    for sale in unpaid(other).into_iter().filter(|sale| crosses(sale) && !numbers.contains(&sale.number)) {
         // Two disks' ticks need not agree. It must come before all that this one has heard since it was opened.
         let since = takings.values().filter(|it| sale.opened_on <= Some(it.stamp.time() + STAMP_LEAD_MAX));
         let named = links.iter().filter(|(_, link)| link.sale() == Some(sale.number));

@@ -1,9 +1,10 @@
 //! A wallet's rows while it is not running. No two wallets are ever merged: one is live, and the other gives it only its
-//! certificates, its unpaid sales and its standing orders.
+//! certificates, its unpaid sales, its cancellations and its standing orders.
 //!
 //! A handset cannot tell that its disk is old, unless whoever puts a backup back says so.
 
 use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
 
 use harrow_base::disk::fates::{Restore, Salvage, Shelving, Unit};
 use harrow_base::disk::{Damaged, Disk, Fate, Shelf, Table, Writes};
@@ -14,7 +15,6 @@ use harrow_ledger::wallet::{Payer, restoring};
 
 use super::day::restoring::{self as days, Later};
 use super::open_sales;
-pub use super::open_sales::sales_in_doubt;
 use crate::wallet::links::LINKS;
 use crate::wallet::pairing::SALES;
 use crate::wallet::suspicion::Suspicion;
@@ -23,6 +23,8 @@ use crate::wallet::suspicion::Suspicion;
 const RESTORED_FROM: Table<MemberId, u64> = Table::new(0x6a);
 /// So that an id fits in the integers that JSON keeps exact.
 const ID_BITS: u32 = 53;
+/// In place of the id of a backup that may be needed again. No wallet has it.
+const FORGOTTEN: u64 = u64::MAX;
 
 /// What has become of one member's wallet in a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,9 +59,12 @@ pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     Ok(())
 }
 
-/// For wallets that may have lost some of what their backups brought, so that the same backups can bring it again.
+/// For wallets that may have lost some of what their backups brought, so that the same backups can bring it again. A wallet
+/// that began as a backup is still later than that, so none takes its place.
 pub fn forget_backups(disk: &mut Disk) {
-    disk.take_table(RESTORED_FROM.prefix);
+    for (member, _) in Vec::from_iter(RESTORED_FROM.rows(disk).flatten()) {
+        RESTORED_FROM.insert(disk, &member, &FORGOTTEN);
+    }
 }
 
 /// The member to whom a row of the wallet's or the till's belongs. But for requests and sales, every key begins with its
@@ -116,6 +121,7 @@ fn shelve(
     // That pauses its standing orders, and marks the takings which it may have refunded with no record.
     mark_as_restored(&mut rows)?;
     days::carry_takings(member, live, &rows, later)?;
+    open_sales::carry_cancellations(live, &rows)?;
     // The member may have stopped an order since the same backup brought it.
     if is_new {
         open_sales::carry(member, live, &rows, shelves)?;

@@ -48,6 +48,8 @@ pub struct GivenBack {
     pub source: Source,
     pub entry: Entry,
     pub ticks: RefundTicks,
+    /// The date by radio at which it was keyed in on this disk.
+    pub asked_on: Option<Time>,
 }
 
 /// What decides which day a line is in.
@@ -193,7 +195,9 @@ impl Refunds {
             let key @ ((customer, amount), seq) = terms(source)?;
             let refund = Some(*alike.entry(key).and_modify(|count| *count += 1).or_insert(0));
             let entry = Entry { customer, seq, amount, refund };
-            Some(GivenBack { source, entry, ticks: *ticks })
+            let asked_on =
+                if let Source::Request(request) = source { keyed(request)?.keyed_on } else { None };
+            Some(GivenBack { source, entry, ticks: *ticks, asked_on })
         };
         noted.into_iter().filter_map(describe).collect()
     }
@@ -304,6 +308,11 @@ impl Purse {
         self.days.refunds.noted.insert(source, ticks);
     }
 
+    /// Those that are noted, whatever has become of them.
+    pub(in crate::wallet) fn count_refunds(&self) -> usize {
+        self.days.refunds.noted.len()
+    }
+
     /// Those that have moved come first, oldest first.
     pub(in crate::wallet) fn given_back(&self) -> Vec<GivenBack> {
         let past = self.payer.past_payments().map(|(order, _)| order);
@@ -340,7 +349,7 @@ impl Purse {
                 lines.push((line, held.is_recovered || self.days.shown.has(entry)));
             }
         }
-        for GivenBack { source, entry, ticks } in self.given_back() {
+        for GivenBack { source, entry, ticks, .. } in self.given_back() {
             let dated = |(tick, came_on)| Some((tick, date_if_open(entry, tick, came_on, ticks.made_on)?));
             let Some((tick, date)) = ticks.moved.and_then(dated) else { continue };
             // Another device's refund counts if its taking does.
