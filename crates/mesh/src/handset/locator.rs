@@ -102,7 +102,7 @@ pub struct Locator {
     relay_heard: Time,
     /// When each relay was last heard.
     relays_heard: BTreeMap<SiteId, Time>,
-    /// When the keeper of `place` was last heard, or could not have been.
+    /// When the keeper of `place`, or a relay that does its work, was last heard or could not have been.
     keeper_heard: Time,
     /// How often a keeper's silence has made it move since it last heard its own at home.
     wanderings: u8,
@@ -244,6 +244,11 @@ impl Locator {
         if is_relay {
             self.relay_heard = now;
             self.relays_heard.insert(site, now);
+            if self.place.spot != before.spot && !atlas.markets.contains(&self.place.spot) {
+                // It may be wrong about its new spot, and goes on listening so as to hear the relay that has moved it.
+                let enough = SpreadingFactor::ALL.into_iter().find(|sf| snr_db > sf.snr_floor_db());
+                self.place.sf = self.place.sf.max(enough.unwrap_or(Sf10).min(before.sf));
+            }
             self.choose_sf(core, now, site, snr_db, was_lost);
         }
         if self.place.spot != before.spot {
@@ -303,10 +308,12 @@ impl Locator {
             let link = atlas.link(relay, self.place.spot);
             let loss_db = link.map_or(0.0, |link| core.neighbours.loss_db(atlas, RelayId(relay.0), link));
             let chance = |sf, loss_db| link.map_or(0.0, |link| atlas.chance_over(link, sf, loss_db));
+            // The relays' routes go by the survey, so that must allow the link too.
+            let is_good = |sf| chance(sf, 0.0) >= LISTENING_CHANCE && chance(sf, loss_db.min(0.0)) >= 0.75;
             let enough = |&sf: &SpreadingFactor| {
                 sf >= usual
                     && snr_db > sf.snr_floor_db()
-                    && (is_keeper || chance(sf, 0.0) >= 0.75)
+                    && (is_keeper || is_good(sf))
                     && chance(sf, loss_db) >= LISTENING_CHANCE
             };
             let unlisted = || core.neighbours.unlisted.sf_to(now, RelayId(relay.0)).map(|sf| sf.max(usual));
@@ -356,6 +363,14 @@ impl Locator {
         if let Some((spot, _)) = likeliest.filter(|&(_, best)| best > odds(self.place.spot)) {
             self.place = atlas.place(spot);
             self.clues.clear();
+        }
+    }
+
+    /// A relay was heard to make a last hop to this spot. If that is the handset's, pieces for it end in earshot, and the
+    /// silence of the keeper that the survey names is no reason to move.
+    pub fn hear_last_hop(&mut self, now: Time, spot: SiteId) {
+        if spot == self.place.spot {
+            self.keeper_heard = now;
         }
     }
 
