@@ -223,3 +223,17 @@ pub mod departure {
     /// for up to this long.
     pub const PROBE: Duration = Duration::from_secs(6);
 }
+
+/// `peek.rs`
+pub mod peek {
+    use harrow_base::Duration;
+
+    /// A handset that listens above SF7 turns to SF7 this often,
+    pub const PERIOD: Duration = Duration::from_secs(24);
+    /// for this long, in which a market has several frames.
+    pub const LENGTH: Duration = Duration::from_secs(3);
+    /// How far a relay's date may be from the one that its handsets go by. A full frame at SF7 is shorter.
+    pub const GUARD: Duration = Duration::from_millis(700);
+    /// The longest frame at SF10.
+    pub const SLOW_FRAME: Duration = Duration::from_secs(2);
+}

@@ -106,6 +106,11 @@ impl Clock {
         shifted(date, -self.lead_ms)
     }
 
+    /// The date by the relay that was heard last, from which this node's own date may be a second or two out.
+    pub fn date_last_heard(&self, reading: Time) -> Time {
+        shifted(reading, self.votes.front().map_or(self.lead_ms, |vote| vote.lead_ms))
+    }
+
     /// The dates that relays in earshot have, and this node has not. Frames open at those too, so that neighbours can talk
     /// before they agree.
     pub fn other_dates(&self, now: Time) -> Vec<Time> {

@@ -7,9 +7,10 @@ use harrow_base::radio::SpreadingFactor::{self, Sf7, Sf8, Sf9, Sf10};
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, SiteId, estimate_snr_db};
 
-use crate::Atlas;
+use crate::clock::Clock;
 use crate::hop::Core;
 use crate::wire::{Place, Pocket, Who};
+use crate::{Atlas, peek};
 
 /// A frame this much stronger or weaker than the survey says is a reason to think again. At 8 dB, the
 /// luckiest frames of faint links moved handsets about all night, and each move is told across the valley.
@@ -56,9 +57,6 @@ const TELL_DOUBLINGS_MAX: u8 = 7;
 /// A handset that stays away tells its home again, in case those relays have restarted or been told a lie: after the first
 /// of these if the relays in earshot are idle, and after the second in any case.
 const TELL_AGAIN: [Duration; 2] = [Duration::from_secs(3000), Duration::from_secs(4 * 3600)];
-/// One that listens above SF7 would never hear a market, so it looks in at SF7 now and then.
-const PEEK_EVERY_S: u64 = 24;
-const PEEK_S: u64 = 3;
 
 /// A handset that is back within this, having left on a relay's word, never left: the survey is wrong about that link.
 const FLAP: Duration = Duration::from_secs(900);
@@ -154,10 +152,10 @@ impl Locator {
         self.place
     }
 
-    pub fn listening_sf(&self, now: Time) -> SpreadingFactor {
+    pub fn listening_sf(&self, clock: &Clock, now: Time) -> SpreadingFactor {
         match self.search.and_then(|search| search.listening) {
             Some((sf, until)) if now < until => sf,
-            _ if now.as_secs() % PEEK_EVERY_S < PEEK_S => Sf7,
+            _ if peek::is_on(clock.date_last_heard(now)) => Sf7,
             _ => self.place.sf,
         }
     }
@@ -460,11 +458,8 @@ impl Locator {
         TELL_AGAIN.map(|gap| (self.told != self.home && self.tell_at.is_none()).then_some(self.told_at + gap))
     }
 
-    pub fn next_change(&self, now: Time) -> Option<Time> {
-        let peek = (self.place.sf != Sf7).then(|| {
-            let phase = now.as_secs() % PEEK_EVERY_S;
-            Time::from_secs(now.as_secs() - phase + if phase < PEEK_S { PEEK_S } else { PEEK_EVERY_S })
-        });
+    pub fn next_change(&self, clock: &Clock, now: Time) -> Option<Time> {
+        let peek = (self.place.sf != Sf7).then(|| now + peek::until_change(clock.date_last_heard(now)));
         let search = self.search.map_or(self.relay_heard + SILENCE_MAX, |search| search.next);
         let answer = self.search.and_then(|search| search.listening).map(|(_, until)| until);
         [peek, Some(search), answer, self.tell_at]

@@ -87,7 +87,7 @@ impl Relay {
             }
             Hop::Pocket => {
                 let is_sure =
-                    held.pocket_misses == 0 && atlas.chance(self.id, place.spot, place.sf) >= SURE_CHANCE;
+                    held.pocket_misses == 0 && atlas.chance(self.id, place.spot, route.sf) >= SURE_CHANCE;
                 if !is_sure || self.may_be_shopping(now, held) {
                     held.piece.sharing = Sharing::Forward;
                 }

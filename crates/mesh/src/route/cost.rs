@@ -58,6 +58,13 @@ pub fn last_hop_ms(atlas: &Atlas, from: RelayId, to: Place, weaker_db: f32) -> O
     is_usable.then(|| airtime_ms(to.sf, USUAL_BYTES) / (chance * chance))
 }
 
+/// The same with a first try at SF7, while the handset [peeks](crate::peek). `None` unless that is cheaper than `slow_ms`.
+pub fn peek_ms(atlas: &Atlas, from: RelayId, to: Place, weaker_db: f32, slow_ms: f32) -> Option<f32> {
+    let chance = atlas.chance_over(atlas.link(from, to.spot)?, SpreadingFactor::Sf7, weaker_db);
+    let cost_ms = airtime_ms(SpreadingFactor::Sf7, USUAL_BYTES) + (1.0 - chance) * slow_ms;
+    (chance >= CHANCE_MIN && cost_ms < slow_ms).then_some(cost_ms)
+}
+
 /// Infinite if the echo gets across too seldom.
 pub fn echoed_hop_ms(chance: f32) -> f32 {
     if chance < CHANCE_MIN {
