@@ -160,7 +160,11 @@ fn texts_cross_a_weak_link_to_a_handset_that_was_surveyed_as_strong() {
 /// Relay 2 starts afresh, so all that it knows of its link with relay 1 is what relay 1 says.
 #[test]
 fn a_true_advertisement_is_believed() {
-    let valley = &mut Valley::with_links(ATLAS.clone(), &with_link(survey(), 1, 2, Some(-9.0)), 0);
+    (0..6).for_each(believes_an_advertisement);
+}
+
+fn believes_an_advertisement(seed: u64) {
+    let valley = &mut Valley::with_links(ATLAS.clone(), &with_link(survey(), 1, 2, Some(-9.0)), seed);
     late_of(valley, 100);
     let advertisement = loop {
         valley.frames.clear();
@@ -175,7 +179,7 @@ fn a_true_advertisement_is_believed() {
         }
     };
     (0..RELAYS).for_each(|relay| valley.switch_off(relay));
-    let sf_after = |valley: &mut Valley, heard: &[u8]| {
+    let way_after = |valley: &mut Valley, heard: &[u8]| {
         valley.start(2, Role::Relay { id: RelayId(2), secret: secret(2) }, Start::Founding);
         valley.hear(2, heard, Sf10, 6.0);
         valley.run(301);
@@ -183,9 +187,14 @@ fn a_true_advertisement_is_believed() {
         valley.send(2, address(1), Text, b"how loud?");
         valley.run(2);
         valley.switch_off(2);
-        valley.frames.iter().find(|it| it.1 == 2).unwrap().2.tuning.sf
+        let (at, _, frame) = valley.frames.iter().find(|it| it.1 == 2).unwrap();
+        let (hop, _) = wire::open(&valley.atlas, *at, &frame.bytes).unwrap().body.pieces[0];
+        (frame.tuning.sf, hop.relays().next())
     };
-    assert!(sf_after(valley, &advertisement) > sf_after(valley, &[]));
+    // By how faint the link is said to be, the text goes more slowly or by another relay.
+    let (advised, surveyed) = (way_after(valley, &advertisement), way_after(valley, &[]));
+    assert_eq!(surveyed, (Sf7, Some(RelayId(1))), "seed {seed}");
+    assert_ne!(advised, surveyed, "seed {seed}");
 }
 
 #[test]
