@@ -189,6 +189,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
                 payees: vec![member],
             },
             attempt,
+            is_for_three: true,
         },
         Message::History {
             member,
@@ -206,7 +207,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
                 claimed: u16::MAX,
                 stamps: vec![Stamp(u32::MAX)],
             },
-            tag,
+            tags: vec![tag; 3],
         },
         Message::Delayed { ward, queue: Queue::of(3.0) },
         Message::Submit { submission: submission.clone() },

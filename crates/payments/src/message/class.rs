@@ -34,6 +34,7 @@ impl Message {
             | Self::Missed { .. }
             | Self::Unseen { .. }
             | Self::AskHistory { .. }
+            | Self::Testify { .. }
             | Self::Lacking { .. }
             | Self::Open { .. }
             | Self::Inquiry { .. }

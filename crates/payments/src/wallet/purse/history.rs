@@ -40,7 +40,8 @@ fn poll(turn: &mut Turn, query: &mut Query) -> Option<Try> {
     Some(attempt)
 }
 
-/// The first try goes to the three nearest witnesses, and later ones to all that have not answered.
+/// The first try goes to the three nearest witnesses, and later ones to all that have not answered. Among busy relays
+/// two tries in three go to one witness, who answers for three. A liar can swallow those, but not the third.
 fn ask(turn: &mut Turn, reader: &mut HistoryReader, attempt: Try) {
     if attempt.number > 1 {
         reader.narrow();
@@ -51,7 +52,13 @@ fn ask(turn: &mut Turn, reader: &mut HistoryReader, attempt: Try) {
     let km = |seat: &usize| charter.survey.km(home, witnesses[*seat].into());
     let mut seats = Vec::from_iter((0..SEATS).filter(|&it| !answered.contains(it) || attempt.number > 1));
     seats.sort_by(|one, other| km(one).total_cmp(&km(other)));
-    let question = Message::AskHistory { query: reader.query().clone(), attempt };
+    let is_for_three = (turn.is_queueing() || turn.carrier.is_in_crowd()) && attempt.number % 3 < 2;
+    let question = Message::AskHistory { query: reader.query().clone(), attempt, is_for_three };
+    if is_for_three {
+        let seat = seats.iter().filter(|_| attempt.number > 0).choose(turn.dice);
+        let to = seat.map_or(Address::Ward(charter.member(member).ward), |&it| Address::Relay(witnesses[it]));
+        return turn.send(to, attempt.urgency(), &question);
+    }
     for seat in seats.into_iter().take(if attempt.number == 0 { VOUCHERS } else { SEATS }) {
         turn.send(Address::Relay(witnesses[seat]), attempt.urgency(), &question);
     }

@@ -93,8 +93,11 @@ impl Watch {
         // The nearest seat may be the trouble, so later tries go to any.
         let ward = turn.charter.member(till.member).ward;
         let seat = turn.charter.ward(ward).seats.into_iter().filter(|_| attempt.number > 0).choose(turn.dice);
-        let question =
-            Message::AskHistory { query: HistoryQuery::new(till.member, payer.account().next), attempt };
+        let question = Message::AskHistory {
+            query: HistoryQuery::new(till.member, payer.account().next),
+            attempt,
+            is_for_three: false,
+        };
         turn.send(seat.map_or(Address::Ward(ward), Address::Relay), attempt.urgency(), &question);
     }
 
