@@ -8,7 +8,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Charter, MemberId, RelayId};
 
 use crate::hop::{Proofs, digest};
-use crate::wire::{End, Hop, Opened, Piece, Speaker};
+use crate::wire::{End, Hop, Opened, Piece, Pocket, Speaker};
 
 /// A share is a byte in this time: a twentieth of what a relay can send.
 const BYTE_TIME: Duration = Duration::from_millis(3000);
@@ -52,6 +52,12 @@ impl Share {
     }
 }
 
+impl Share {
+    fn credit(&mut self, piece: &Piece) {
+        self.whole_at = self.whole_at - BYTE_TIME * (piece.bytes.len() + PIECE_BYTES) as u32;
+    }
+}
+
 pub struct Fairness {
     pub proofs: Proofs<MemberId>,
     id: RelayId,
@@ -62,6 +68,17 @@ pub struct Fairness {
 impl Fairness {
     pub fn new(id: RelayId, secret: Secret) -> Self {
         Self { proofs: Proofs::new(secret), id, shares: BTreeMap::new(), unproved: Share::default() }
+    }
+
+    /// This relay has handed a piece to its handset. One who is sent much may answer as much, as a treasurer must. Other members
+    /// have paid for it from their own shares, so all together can send at most twice those.
+    pub fn credit_delivery(&mut self, charter: &Charter, piece: &Piece) {
+        if let (End::Pocket(..), End::Pocket(Pocket::Handset(id), _)) = (piece.from, piece.to)
+            && !piece.is_for_same_address()
+            && let Some(share) = charter.handset(id).members.first().and_then(|it| self.shares.get_mut(it))
+        {
+            share.credit(piece);
+        }
     }
 
     /// Charges a frame to the member who sent it. `proof` is the place of this relay's among its proofs.

@@ -25,9 +25,10 @@ fn addressees(
         return Vec::from_iter(post.zip(from.handset()).and_then(|(post, from)| post.addressee(from, bytes)));
     }
     match Message::from_bytes(bytes, charter) {
-        Ok(Message::Show { record: Record::Certificate(certificate) }) => {
-            certificate.batch.orders.iter().filter_map(|order| Some(order.payment()?.0)).collect()
-        }
+        Ok(
+            Message::Show { record: Record::Certificate(certificate) }
+            | Message::ShowLinked { certificate, .. },
+        ) => certificate.batch.orders.iter().filter_map(|order| Some(order.payment()?.0)).collect(),
         Ok(Message::Link { order, .. }) => Vec::from_iter(order.payment().map(|(payee, _)| payee)),
         Ok(Message::Unseen { payments }) => payments.into_iter().map(|(payer, _)| payer).collect(),
         Ok(

@@ -22,6 +22,7 @@ impl Message {
             Self::Cry { .. }
             | Self::CryPart { .. }
             | Self::Show { .. }
+            | Self::ShowLinked { .. }
             | Self::Deliver { .. }
             | Self::Signed { .. }
             | Self::History { .. } => Class::Certificate,

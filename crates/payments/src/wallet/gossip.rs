@@ -37,7 +37,7 @@ impl Carried {
     }
 }
 
-fn are_neighbours(members: [MemberId; 2], charter: &Charter) -> bool {
+pub fn are_neighbours(members: [MemberId; 2], charter: &Charter) -> bool {
     let home = |member| charter.handset(charter.member(member).handset).home;
     let [one, other] = members.map(|member| &charter.survey.sites[home(member).index()].village);
     one == other

@@ -9,7 +9,7 @@ use crate::exchange::*;
 const WORKERS: [MemberId; 4] = [BEN, CAT, DAN, VENDOR];
 const NEIGHBOURS: [MemberId; 3] = [ANN, BEN, CAT];
 
-fn count(exchange: &Exchange, is: impl Fn(Address, Address, &Message) -> bool) -> usize {
+pub fn count(exchange: &Exchange, is: impl Fn(Address, Address, &Message) -> bool) -> usize {
     exchange.said.iter().filter(|(from, to, message)| is(*from, *to, message)).count()
 }
 
@@ -59,7 +59,7 @@ fn only_its_payer_can_have_a_ward_show_a_chain() {
 }
 
 /// Neighbours who have heard each other pay, and whom the vendor cannot hear.
-fn hamlet() -> Exchange {
+pub fn hamlet() -> Exchange {
     let mut exchange = Exchange::new();
     (exchange.at_home, exchange.is_home_out_of_earshot) = ([ANN, BEN, CAT, DAN].map(handset).into(), true);
     exchange.pay(DAN, ANN, 1);

@@ -63,7 +63,7 @@ fn is_large_with_market(ward: &Ward) -> bool {
 }
 
 /// Multiples of the golden ratio put numbers that are next to each other far apart in the period.
-fn phase(period: Duration, number: u16) -> Duration {
+pub(in crate::wallet) fn phase(period: Duration, number: u16) -> Duration {
     period.mul_f32(f32::from(number.wrapping_mul(40_503)) / 65_536.0)
 }
 

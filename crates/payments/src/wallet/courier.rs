@@ -1,0 +1,96 @@
+//! One showing for all that a certificate pays one payee, away from a market. The payer who makes it is the *courier*.
+//!
+//! While the payee [lags](super::lags), the courier owns the retries and brings the other payers' notes along. A question or a
+//! note that went alone would cost the relays, and the payee, more than its whole share of the showing.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, HandsetId, MemberId, Urgency};
+use harrow_ledger::wallet::Delivery;
+use rand::Rng;
+
+use crate::message::Message;
+use crate::papers::{Order, SaleLink};
+use crate::parameters::lags::{HANDING, HANDINGS, LINKS_WAIT, PASSENGERS_LAGS};
+use crate::turn::Turn;
+
+/// A payer's part in the showing.
+#[derive(Default)]
+pub enum Role {
+    #[default]
+    Alone,
+    Courier {
+        since: Time,
+        /// By their orders' places in the batch.
+        links: BTreeMap<u8, SaleLink>,
+    },
+    Passenger {
+        since: Time,
+        courier: HandsetId,
+        /// How often it has handed its link over.
+        handings: u32,
+    },
+}
+
+/// A link that says no more than its order is not worth carrying.
+fn link_with_note(owed: &Delivery) -> Option<&SaleLink> {
+    owed.link.as_ref().filter(|(memo, _)| !memo.note.is_empty()).map(|(_, link)| link)
+}
+
+impl Role {
+    /// `sharers` are the payers of this payee, in the batch's order. The courier is the aggregator if that is among them, and
+    /// otherwise the first.
+    pub fn among(turn: &Turn, own: MemberId, sharers: &[MemberId], aggregator: HandsetId) -> Self {
+        let handset_of = |member| turn.charter.member(member).handset;
+        match sharers.iter().min_by_key(|&&it| handset_of(it) != aggregator) {
+            Some(&courier) if courier != own => {
+                Self::Passenger { since: turn.now, courier: handset_of(courier), handings: 0 }
+            }
+            _ if sharers.iter().all(|&it| it == own) => Self::Alone,
+            _ => Self::Courier { since: turn.now, links: BTreeMap::new() },
+        }
+    }
+
+    /// Until its first look at a payee who lags.
+    pub fn first_wait(turn: &mut Turn) -> Duration {
+        HANDING.mul_f32(turn.dice.random())
+    }
+
+    /// How much longer it keeps off the relays, while the payee has this lag. A passenger hands its link over meanwhile.
+    pub fn defer(&mut self, turn: &mut Turn, owed: &Delivery, lag: Duration) -> Duration {
+        match self {
+            Self::Alone => Duration::ZERO,
+            Self::Courier { since, .. } => (*since + LINKS_WAIT).since(turn.now),
+            Self::Passenger { since, courier, handings } => {
+                let is_awaited = *handings < HANDINGS && turn.now.since(*since) < LINKS_WAIT;
+                let Some(link) = link_with_note(owed).filter(|_| is_awaited).cloned() else {
+                    return (*since + lag * PASSENGERS_LAGS).since(turn.now);
+                };
+                let message = Message::Link { order: owed.order, link, wants_receipt: false };
+                turn.send(Address::InEarshot(*courier), Urgency::Payment, &message);
+                *handings += 1;
+                HANDING / 2
+            }
+        }
+    }
+
+    /// The courier cannot check a link. If it is false the receipt says so, and its payer sends the true one.
+    pub fn hear_link(&mut self, owed: &Delivery, order: &Order, link: &SaleLink) {
+        if let Self::Courier { links, .. } = self
+            && let Some((place, _)) = owed.certificate.order_of(order.payer, order.seq)
+            && order.pays(owed.payee)
+        {
+            links.insert(place as u8, link.clone());
+        }
+    }
+
+    /// `None` unless it is the courier.
+    pub fn showing(&mut self, owed: &Delivery) -> Option<Message> {
+        link_with_note(owed).inspect(|link| self.hear_link(owed, &owed.order, link));
+        let Self::Courier { links, .. } = self else { return None };
+        let links = Vec::from_iter(links.clone());
+        Some(Message::ShowLinked { certificate: owed.certificate.clone(), links })
+    }
+}
