@@ -169,6 +169,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let asker = Address::Guest { near: SPOT, number: u16::MAX };
     let part = Part { name: batch, count: Part::COUNT_MAX, index: Part::INDICES - 1, bytes: vec![0xff; 150] };
     vec![
+        Message::ShowLinked { certificate: certificate.clone(), links: vec![(u8::MAX, link.clone())] },
         Message::Link { order: order.order, link, wants_receipt: true },
         Message::Roll { call },
         Message::Offer { order, is_reluctant: true, is_addendum: false },
