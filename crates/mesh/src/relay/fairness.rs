@@ -50,9 +50,7 @@ impl Share {
         self.whole_at = after;
         if after > now + BYTE_TIME * BYTES_SAVED_MAX { Standing::Over } else { Standing::Within }
     }
-}
 
-impl Share {
     fn credit(&mut self, piece: &Piece) {
         self.whole_at = self.whole_at - BYTE_TIME * (piece.bytes.len() + PIECE_BYTES) as u32;
     }
@@ -112,5 +110,26 @@ impl Fairness {
             };
         }
         self.shares.entry(member).or_default().charge(now, pieces)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harrow_charter::Urgency;
+
+    use super::*;
+    use crate::Port;
+
+    #[test]
+    fn deliveries_restore_a_share_and_cannot_be_saved_up_past_it() {
+        let piece = Piece::new(Port::Ledger, Urgency::Text, End::Nearby, End::Nearby, alloc::vec![0; 90]);
+        let (frame, now) = ([(Hop::All, piece.clone())], Time::from_secs(100_000));
+        let mut share = Share::default();
+        for _ in 0..200 {
+            assert_eq!(share.charge(now, &frame), Standing::Within);
+            (0..2).for_each(|_| share.credit(&piece));
+        }
+        let within = (0..200).filter(|_| share.charge(now, &frame) == Standing::Within).count();
+        assert_eq!(within, 40);
     }
 }
