@@ -64,6 +64,13 @@ Weighed, and not built:
 - **The ward merges and reissues.** It saves no receipt and no note, and those were the larger part. A village's own batch needs no second round of signatures.
 - **A strict window,** opened by each list of receipts. A handset that missed the list would wait for good, and the villages' slots give the same rate.
 
+## Other days
+
+Three lucks each, before the reading above. With the cold start's hold alone, `market-day` 17 gives the very same figures. With the changes for `dues` it takes 44 / 71–73 / 103–106, for 44 / 72–73 / 104–107.
+Two figures were worse in all three lucks, and were not traced: its texts' p90 by 4%, and the longest wait to be told, at 8,349 to 9,612 s for 5,214 to 5,855.
+
+One channel is as it was. Every payment ends, and the longest takes 9 to 11 hours. Up to 15 texts of 100,000 are left at hour 36, for up to 8. Nothing was built for it.
+
 ## What is left
 
 - **`dues` is bound by the treasurer's relay.** A payment with its note is about 18 bytes, so 4,000 need four hours of one relay's budget. The first hour is lost to the lone showings of the first ten minutes, whose timeout is 20 s however far the payee.
