@@ -11,6 +11,7 @@ use harrow_charter::{Address, HandsetId, MemberId, Urgency};
 use harrow_ledger::wallet::Delivery;
 use rand::Rng;
 
+use super::purse::Purse;
 use crate::message::Message;
 use crate::papers::{Order, SaleLink};
 use crate::parameters::lags::{HANDING, HANDINGS, LINKS_WAIT, PASSENGERS_LAGS};
@@ -92,5 +93,23 @@ impl Role {
         let Self::Courier { links, .. } = self else { return None };
         let links = Vec::from_iter(links.clone());
         Some(Message::ShowLinked { certificate: owed.certificate.clone(), links })
+    }
+}
+
+impl Purse {
+    /// As a courier, or as the payee. The payee hears the links before their certificate, so that its receipts cover them.
+    pub(super) fn hear_carried_links(&mut self, turn: &mut Turn, message: &Message) {
+        match message {
+            Message::Link { order, link, .. } => self.deliveries.hear_link(&self.payer, order, link),
+            Message::ShowLinked { certificate, links } if self.payer.is_holder() => {
+                for (place, link) in links {
+                    let order = certificate.batch.orders.get(usize::from(*place));
+                    if let Some(order) = order.filter(|it| it.pays(self.member)) {
+                        self.till.hear_link(turn, self.payer.key(), order, link);
+                    }
+                }
+            }
+            _ => {}
+        }
     }
 }
