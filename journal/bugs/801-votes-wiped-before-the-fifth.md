@@ -9,7 +9,7 @@
 **Cause.** It took three wipes to bar an old batch, since one liar could otherwise have barred them all.
 
 **Fix.** One wipe bars every older batch, and what made that unsafe for the ward is rationed.
-- A wiped seat repeats its question for minutes or hours, and each used to move the fence. It now names its loss with 32 bits, and a peer fences once for each name. The name is not saved, so a restart while waking costs one more pause.
+- A wiped seat repeats its question for minutes or hours, and each used to move the fence. It now names its loss with 32 bits, and a peer fences once for each name.
 - A peer believes three losses of a seat in a row, and then one in six hours. It gives no answer to a loss that it has not fenced. One in six hours, with no burst, would have kept a relay asleep for one restart during its repair.
 - The seat goes on naming the loss while it has doubts from it. Else a peer that had missed the waking could deny the vote, end the doubt, and then cast it.
 - It fences its own votes as it wakes, since it has forgotten its peers' losses.
@@ -22,5 +22,5 @@
 **Left.** Three tests are expected to fail. Two put three seats back with no mark, which looks like three restarts: to ration those would stall a ward after a few power cuts.
 In the third the first voter's date is hours ahead, so the stamp lies after the wipe. A seat's address is only a claim, so a member with altered firmware can use up a seat's ration, as they could already claim three starts.
 
-**Review.** A model, attacking the fix on real processes, wiped one relay and restarted it three times before it could wake. That spent its ration, and it did not vote for six hours. This is open, with an expected failure. To save the name would mend it, but an old image could then bring back a name that the peers have already fenced. The fix stays, since the old bug certified a number twice.
+**Review.** A model, attacking the fix on real processes, wiped one relay and restarted it three times before it could wake. That spent its ration, and it did not vote for six hours. That is [961](961-restarts-counted-as-wipes.md).
 The same model saw a market with ten wipes certify 17 and 37 payments in two runs, where 0.6.0 certified 54. The machine was busy, and both wiped relays had passed their ration.

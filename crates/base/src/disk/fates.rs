@@ -142,6 +142,7 @@ impl Fate {
             0x08 => RELAY, // EDITIONS
             0x09 => RELAY, // RESERVATIONS
             0x0a => RELAY, // ANCHORS
+            0x0b => RELAY, // LOSS_NAMES
             0x0d => RELAY, // REFILLING
             0x0e => RELAY, // PAGES
             0x0f => RELAY, // ORIGINS

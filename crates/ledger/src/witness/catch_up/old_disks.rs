@@ -5,8 +5,8 @@ use alloc::collections::BTreeMap;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::WardId;
 
-use super::Memory;
 use super::sources::save_memory;
+use super::{Memory, loss_name};
 use crate::Context;
 use crate::papers::{Certificate, Order, Stamp};
 use crate::witness::WitnessCore;
@@ -19,6 +19,7 @@ const UNTIL_WAKING: Stamp = Stamp(u32::MAX);
 /// For a survivor's disk that keepers have given to another seat. They know that it lacks that seat's votes.
 pub fn revive_seat(ward: WardId, writes: &mut Writes) {
     FORGOT_UNTIL.put(writes, &ward, &UNTIL_WAKING);
+    loss_name::forget(ward, writes);
 }
 
 pub fn forgot_until(disk: &Disk, ward: WardId) -> Result<Option<Stamp>, Damaged> {
@@ -55,6 +56,7 @@ impl WitnessCore {
         if self.catch_up.memory > memory && !self.is_lying() {
             self.catch_up.memory = memory;
             save_memory(memory, self.ward, writes);
+            self.catch_up.loss_name.forget(writes);
             self.catch_up.save_wakefulness(self.ward, writes);
             // Its new questions tell the peers who have counted on it.
             self.catch_up.drop_comparisons();

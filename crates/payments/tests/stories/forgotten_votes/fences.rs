@@ -154,9 +154,24 @@ fn a_wiped_seat_that_cannot_wake_pauses_its_ward_only_once() {
     assert!(exchange.is_awake(exchange.witnesses(ANN)[6]));
 }
 
-/// Each start names the loss afresh, and so spends the seat's ration.
 #[test]
-#[should_panic(expected = "its restarts count as wipes")]
+fn an_image_from_during_an_earlier_wipe_is_fenced_afresh_if_a_mark_shows_it() {
+    let mut exchange = exchange();
+    let witness = exchange.witnesses(ANN)[0];
+    exchange.lose(|_, _, it| matches!(it, Message::Compared { .. }));
+    wipe(&mut exchange, &[0]);
+    exchange.wait_s(600);
+    let image = exchange.disks[&witness].clone();
+    exchange.heal();
+    exchange.wait_s(3600);
+    let first = submission(&exchange, order(ANN, 0, BEN, LIMIT), ANN);
+    assert_eq!(vote_apart(&mut exchange, &first, &[0]), 1);
+    exchange.restart_from(witness, MARKED(image));
+    exchange.wait_s(600);
+    assert_eq!(vote_apart(&mut exchange, &first, &[1, 2, 5, 6]), 0);
+}
+
+#[test]
 fn a_seat_that_is_wiped_once_and_restarts_thrice_before_it_wakes_votes_within_the_hour() {
     let mut exchange = Exchange::new();
     let wiped = exchange.witnesses(ANN)[6];

@@ -160,7 +160,7 @@ impl CatchUp {
 
     /// The question goes to the furthest, and the others overhear it on its way.
     fn ask(&mut self, turn: &mut Turn, me: &mut Replica, furthest: Seat, of: Seats) {
-        let Some(question) = me.core.ask(&turn.context(), furthest, of) else { return };
+        let Some(question) = me.core.ask(&mut turn.context(), furthest, of) else { return };
         let urgency = if question.is_waking { Urgency::Payment } else { Urgency::Text };
         let until = wait_until(turn, urgency, self.waits[&furthest].silences);
         for (_, wait) in self.waits.iter_mut().filter(|(peer, _)| of.contains(**peer)) {
