@@ -17,4 +17,4 @@ The payee's new handset shows 0, unchecked, for good. The same cause left a paye
 
 **Left.** A cheat's split with a lying voter, with [its proof](../finishing.md#what-no-ward-can-do).
 
-**A price.** In 0.6.0 a freeze that three witnesses held stopped a payment that nobody pressed. The ward now finishes it on the other four votes. `a_freeze_that_three_witnesses_hold_stops_a_payment` is expected to fail.
+**A price.** In 0.6.0 a freeze that three witnesses held stopped a payment that nobody pressed. The ward now finishes it on the other four votes. That is [962](962-three-holders-did-not-stop-a-payment.md).

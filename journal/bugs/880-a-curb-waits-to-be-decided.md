@@ -35,8 +35,7 @@ Seven questions of about 20 bytes and their answers for each urgent curb, and on
 ## What is left
 - A hold cannot reach a ward that is cut off, and a desk that has just started takes no freeze until it has heard five seats.
 - Of a sheet of lower limits, most have no hold.
-- If the desk is lost with the curb, the member's payments are pending for two days or until a thaw, and nothing tells them or the steward why. Then a thief can pay, unless the steward has keyed the curb in again.
-- A witness that is wiped has no hold until the next renewal, within six hours.
+- A hold ran out after two days, and a wiped witness lost it. Those are [963](963-a-lost-curb-was-forgotten.md) and [962](962-three-holders-did-not-stop-a-payment.md).
 
 ## Review
 At first the next desk made a lost curb again by itself. That put changes in the log which nobody had asked that desk for, and failed `a_blank_desk_that_proceeds_signs_over_no_amendment…`.

@@ -11,7 +11,7 @@ A model, attacking those repairs on real processes, found each. The causes are b
 | what it takes | what happens | cause | in 0.6.0 |
 |---|---|---|---|
 | Recover from a backup, withdraw a bill, lose a page of standing orders, and restore the same backup | The bill is owed again | `forget_backups` clears `RESTORED_FROM`, and `is_in_use` ignores sales from before the repair, so the old wallet replaces the newer one | No |
-| A freeze is lost with the desk behind another change to that member, and is keyed in again. The desk restarts, and the steward thaws | The thaw is in force, and the hold stands | `Holds::reported` is not saved | No |
+| A freeze is lost with the desk behind another change to that member, and is keyed in again. The desk restarts, and the steward thaws | The thaw is in force, and the hold stands | `Holds::reported` is not saved. Fixed with [963](963-a-lost-curb-was-forgotten.md) | No |
 | Back up, take a bill in two parts, refund one, and restore | The paid bill is owed again | The order of parts and refunds is on the lost disk, and `sales_in_doubt` cannot see it | With a live backup |
 | Another member pays half of a bill, is refunded, and pays it again. The customer pays the rest | They are told that someone else paid all | `shares_of` counts refunded parts once the sale is paid | Yes |
 

@@ -20,7 +20,8 @@ use harrow_ledger::papers::{
 };
 use harrow_ledger::rules::{Objection, Report};
 use harrow_ledger::witness::{
-    ArchiveQuery, Ending, Excerpt, Holding, LOG_END, Lacks, NUMBERS_PER_QUERY, Question, Span, Stretch,
+    Abstentions, ArchiveQuery, Ban, Ending, Excerpt, Hold, Holding, LOG_END, Lacks, NUMBERS_PER_QUERY,
+    Question, Span, Stretch,
 };
 use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
@@ -276,6 +277,17 @@ fn messages(charter: &Charter) -> Vec<Message> {
         },
         Message::Compared { ward, lacks: Some(lacks), tag },
         Message::Awake { ward },
+        Message::Abstaining {
+            ward,
+            stated: Abstentions {
+                held: [Ban::Paying, Ban::PayingBeyond(500.try_into().unwrap()), Ban::PayingAndBeingPaid]
+                    .map(|ban| Hold { member, after: seq, ban })
+                    .into(),
+                heeded: vec![],
+            },
+            answers: Some(tag),
+            tag,
+        },
         Message::AskArchive {
             ward,
             query: ArchiveQuery { salt: tag, spans: vec![Span { member, from: seq, until: seq }] },

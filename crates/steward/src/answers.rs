@@ -1,6 +1,6 @@
 //! A relay's answers to the desk: how it is, how it votes, and what its books hold.
 
-use alloc::collections::VecDeque;
+use alloc::collections::{BTreeSet, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk};
@@ -8,7 +8,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{COUNTERSIGNING_WARD, Steward};
 use harrow_charter::{Address, Charter, Parcel, RelayId, SEATS, Urgency};
 use harrow_ledger::papers::{Wire, page_of};
-use harrow_ledger::witness::{LOG_END, Position, Serial, WitnessCore, position};
+use harrow_ledger::witness::{LOG_END, Position, WitnessCore, position};
 use harrow_payments::{Turn, Witness};
 
 use crate::curbs::Coverage;
@@ -112,9 +112,8 @@ impl Answerer {
             turn.charter.steward().filter(|&it| it == steward)?;
         }
         if let Question::Holds(holds) = question {
-            let serial = Serial { session: serial >> SERIAL_COUNT_BITS, count: serial };
             for witness in witnesses.iter_mut() {
-                holds.iter().for_each(|&hold| witness.hold(turn, hold, serial));
+                holds.iter().for_each(|&hold| witness.hold(turn, hold));
             }
         }
         let curbed =
@@ -167,10 +166,8 @@ impl Answerer {
             Question::Report | Question::Curbs(_) => {
                 let vitals = Vitals::own(turn.now, load.battery_percent);
                 let coverage = self.coverage.beyond(charter.edition());
-                let context = turn.context();
-                // Each of a relay's seats has every hold.
-                let holds = witnesses.iter().take(1).flat_map(|it| it.core().standing_holds(&context));
-                let holds = holds.take(PAGE_MAX).collect();
+                let holds = witnesses.iter().flat_map(|it| it.core().standing_holds(charter));
+                let holds = BTreeSet::from_iter(holds).into_iter().take(PAGE_MAX).collect();
                 Answer::Report(report(charter, witnesses, load), vitals, coverage, symptoms(), holds)
             }
             Question::Promise { ballot, edition } => Answer::Vote(self.seat.promise(turn, ballot, edition)),

@@ -101,7 +101,7 @@ pub(crate) mod holds {
     pub const AGAIN: Backoff = Backoff::secs(40, 640);
     /// A leaving concerns every relay and stops no thief, so its hold is sent only if the decision is this late.
     pub const LEAVING_WAIT: Duration = Duration::from_secs(900);
-    /// It is well within a hold's life, and makes good a witness's lost disk.
+    /// It makes good a witness's lost disk, where too few of its peers can.
     pub const RENEWAL_GAP: Duration = Duration::from_secs(6 * 3600);
     /// So many fit in one frame with the rest of the question.
     pub const PAGE_MAX: usize = 12;

@@ -249,6 +249,7 @@ impl Fate {
             0x91 => fate(Backup::Desk, Restore::Whole(Unit::Queue), Salvage::Rows).named(WaitingChanges),
             0x92 => Fate { salvage: Salvage::Rows, ..DESK }, // DROPPED
             0x98 => RELAY,                                   // HOLDS
+            0x99 => DESK,                                    // REPORTED
 
             0xa0 => LOCAL,              // LINES
             0xa1 => LOCAL.named(Calls), // CALLS

@@ -37,18 +37,6 @@ impl Charter {
         }
     }
 
-    /// The number of the last amendment up to this edition that set what the member may pay, or 0.
-    pub fn last_word_on(&self, member: MemberId, edition: u32) -> u32 {
-        let is_word = |it: &&Amendment| match it.change {
-            Change::Freeze { member: it, .. }
-            | Change::Move(Move { member: it, .. })
-            | Change::Limit { member: it, .. }
-            | Change::Membership { member: it, .. } => it == member,
-            _ => false,
-        };
-        self.amendments().iter().take(edition as usize).rfind(is_word).map_or(0, |it| it.number)
-    }
-
     /// The member's limit by the amendments before this one.
     pub fn limit_before(&self, member: MemberId, amendment: u32) -> Amount {
         let earlier = self.limits(member).iter().rfind(|(number, _)| *number < amendment);

@@ -2,7 +2,7 @@
 
 use harrow_daemon::api::steward::books::Kept;
 use harrow_daemon::api::steward::forms::{
-    Audit, Entry, Leaving, Member, Overview, Relay, Report, Vitals, Witness,
+    Audit, Entry, Held, Leaving, Member, Overview, Relay, Report, Vitals, Witness,
 };
 use harrow_daemon::api::steward::readiness::{Readiness, Tone, Visit};
 use harrow_daemon::money;
@@ -44,7 +44,7 @@ pub fn notice_sent(_: &Overview) -> String {
 }
 
 pub fn overview(
-    Overview { exchange, amendments, vacancies, room_left, spare_relays, missing, dropped, .. }: &Overview,
+    Overview { exchange, amendments, vacancies, room_left, spare_relays, missing, dropped, held, .. }: &Overview,
 ) -> String {
     let vacancies: Vec<_> = vacancies.iter().map(|(spot, count)| format!("{count} at {spot}")).collect();
     let vacancies = if vacancies.is_empty() { "none".into() } else { vacancies.join(", ") };
@@ -54,8 +54,11 @@ pub fn overview(
     let dropped = dropped.map_or(String::new(), |[first, last]| {
         format!("\nCHANGES {first} TO {last} WERE DROPPED, since another desk was at work: make again any that the log lacks")
     });
+    let held = String::from_iter(held.iter().map(|Held { member, change, witnesses }| {
+        format!("\nPAYMENTS OF {member} ARE HELD by {witnesses} of 7 witnesses, for {change} that was lost with an earlier desk: make it again, or thaw them")
+    }));
     format!(
-        "{exchange}\n{}{missing}{dropped}\nvacancies: {vacancies}\nnumbers are left for {room_left} more vacancies and {spare_relays} more relays",
+        "{exchange}\n{}{missing}{dropped}{held}\nvacancies: {vacancies}\nnumbers are left for {room_left} more vacancies and {spare_relays} more relays",
         lines(amendments, entry)
     )
 }

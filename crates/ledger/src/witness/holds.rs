@@ -1,32 +1,27 @@
 //! A *hold* stops an account's payments while the curb that will forbid them is still in the desk's queue.
 //!
-//! That curb may never be decided, so the witness only abstains, which signs nothing and refuses no payment. A hold ends
-//! with the log's next word on its member, which as a rule is the curb itself. Failing that it runs out, by the time that
-//! the witness has been running, so that no date can end or prolong it.
+//! That curb may never be decided, so the witness only abstains, which signs nothing and refuses no payment. Only the
+//! steward ends a hold, by an amendment, which as a rule is the curb itself. So it outlasts a desk that is lost with its queue.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
 
+use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_base::{Duration, Time};
-use harrow_charter::stewardship::Curb;
+use harrow_charter::stewardship::{Change, Curb, Membership, Move};
 use harrow_charter::{Amount, Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::WitnessCore;
 use crate::Context;
-use crate::papers::Order;
+use crate::papers::{Order, Wire};
 
-/// Time for a steward whose desk was lost with its queue to set up another. A desk that is running renews its holds.
-pub const HOLD_LIFE: Duration = Duration::from_secs(2 * 86_400);
-/// A restart prolongs a hold by no more than this.
-const SAVE_GAP: Duration = Duration::from_secs(600);
-
-const HOLDS: Table<(WardId, Hold), Lease> = Table::new(0x98);
+const HOLDS: Table<(WardId, Hold), ()> = Table::new(0x98);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Hold {
     pub member: MemberId,
-    /// The log's last word on the member before the curb, so that a thaw which arrives late does not end the hold.
+    /// No amendment up to this number ends it, so that a thaw which arrives late does not.
     pub after: u32,
     pub ban: Ban,
 }
@@ -43,99 +38,105 @@ pub enum Ban {
 }
 
 impl Hold {
-    fn is_overtaken(&self, charter: &Charter) -> bool {
-        charter.last_word_on(self.member, charter.edition()) > self.after
-    }
-}
-
-/// Names one of a desk's messages.
-#[derive(Clone, Copy, Debug)]
-pub struct Serial {
-    pub session: u64,
-    /// It grows within a session.
-    pub count: u64,
-}
-
-/// It is kept once it has run out, so that a recording cannot bring the hold back.
-#[derive(Default, Serialize, Deserialize)]
-struct Lease {
-    left_s: u64,
-    /// The last count that has renewed it, by session.
-    renewals: BTreeMap<u64, u64>,
-}
-
-pub struct Holds {
-    ward: WardId,
-    /// Each with the time from which its `left_s` counts.
-    leases: BTreeMap<Hold, (Lease, Time)>,
-}
-
-impl Holds {
-    pub fn load(now: Time, ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
-        let own = HOLDS.load::<BTreeMap<_, _>>(disk)?.into_iter().filter(|((it, _), _)| *it == ward);
-        Ok(Self { ward, leases: own.map(|((_, hold), lease)| (hold, (lease, now))).collect() })
+    /// For the curb that has this number in the desk's `draft`.
+    pub fn until(number: u32, member: MemberId, ban: Ban, draft: &Charter) -> Self {
+        let hold = Self { member, after: 0, ban };
+        let earlier =
+            draft.amendments().iter().rfind(|it| it.number < number && hold.is_ended_by(&it.change));
+        Self { after: earlier.map_or(0, |it| it.number), ..hold }
     }
 
-    fn standing(&self, context: &Context) -> impl Iterator<Item = Hold> {
-        let stands = |(hold, (lease, since)): &(&Hold, &(Lease, Time))| {
-            context.now.since(*since).as_secs() < lease.left_s && !hold.is_overtaken(context.charter)
+    /// A change of its own kind does, and so do a thaw and the member's going. A new limit says nothing of a thief.
+    fn is_ended_by(&self, change: &Change) -> bool {
+        let (member, does_end) = match *change {
+            Change::Freeze { member, is_frozen } => (member, !is_frozen || self.ban == Ban::Paying),
+            Change::Move(Move { member, .. }) => (member, self.ban == Ban::Paying),
+            Change::Limit { member, .. } => (member, matches!(self.ban, Ban::PayingBeyond(_))),
+            Change::Membership { member, membership } => {
+                (member, membership == Membership::Left || self.ban == Ban::PayingAndBeingPaid)
+            }
+            _ => return false,
         };
-        self.leases.iter().filter(stands).map(|(&hold, _)| hold)
+        member == self.member && does_end
     }
 
-    /// The curbs that they amount to for the payer of this order.
-    pub fn curbs_on(&self, order: &Order, context: &Context) -> impl Iterator<Item = Curb> {
-        let curb = |Hold { member, ban, .. }| {
-            let is_paid =
-                ban == Ban::PayingAndBeingPaid && order.payment().is_some_and(|(payee, _)| payee == member);
-            let limit = if let Ban::PayingBeyond(limit) = ban { Some(limit) } else { None };
-            (order.payer == member || is_paid).then_some(Curb {
-                number: u32::MAX,
-                member: order.payer,
-                limit,
-            })
-        };
-        self.standing(context).filter_map(curb)
+    pub fn stands(&self, charter: &Charter) -> bool {
+        !charter.amendments().iter().skip(self.after as usize).any(|it| self.is_ended_by(&it.change))
     }
+
+    /// Whether it forbids the same as `other`, and for as long at least.
+    pub(super) fn covers(&self, other: &Self) -> bool {
+        (self.member, self.ban) == (other.member, other.ban) && self.after >= other.after
+    }
+
+    /// The curb that it amounts to for the payer of this order.
+    pub(super) fn curb_on(&self, order: &Order) -> Option<Curb> {
+        let is_paid = self.ban == Ban::PayingAndBeingPaid
+            && order.payment().is_some_and(|(payee, _)| payee == self.member);
+        let limit = if let Ban::PayingBeyond(limit) = self.ban { Some(limit) } else { None };
+        (order.payer == self.member || is_paid).then_some(Curb {
+            number: u32::MAX,
+            member: order.payer,
+            limit,
+        })
+    }
+}
+
+/// It lasts until the log reaches the curb.
+impl From<Curb> for Hold {
+    fn from(Curb { number, member, limit }: Curb) -> Self {
+        Self { member, after: number.saturating_sub(1), ban: limit.map_or(Ban::Paying, Ban::PayingBeyond) }
+    }
+}
+
+impl Wire for Hold {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        (self.member, self.after).emit(to, charter);
+        to.flag(self.ban != Ban::Paying);
+        if self.ban != Ban::Paying {
+            to.flag(self.ban != Ban::PayingAndBeingPaid);
+        }
+        if let Ban::PayingBeyond(limit) = self.ban {
+            to.number(limit.hundredths(), 12);
+        }
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (member, after) = Wire::parse(from, charter)?;
+        let ban = if !from.flag()? {
+            Ban::Paying
+        } else if from.flag()? {
+            Ban::PayingBeyond(from.small(12)?)
+        } else {
+            Ban::PayingAndBeingPaid
+        };
+        Ok(Self { member, after, ban })
+    }
+}
+
+pub fn load(ward: WardId, disk: &Disk) -> Result<BTreeSet<Hold>, Damaged> {
+    let rows = HOLDS.load::<Vec<_>>(disk)?.into_iter();
+    Ok(rows.filter_map(|((of, hold), ())| (of == ward).then_some(hold)).collect())
 }
 
 impl WitnessCore {
-    /// The caller has made sure that the steward's desk sent it to this relay under this serial. A waking witness takes it too.
-    pub fn hold(&mut self, context: &mut Context, hold: Hold, Serial { session, count }: Serial) {
-        if hold.is_overtaken(context.charter) {
-            return;
-        }
-        let (lease, since) = self.holds.leases.entry(hold).or_default();
-        if lease.renewals.get(&session) < Some(&count) {
+    /// The caller has made sure that the steward's desk issued it. A waking witness takes it too.
+    pub fn hold(&mut self, context: &mut Context, hold: Hold) {
+        if hold.stands(context.charter) && self.holds.insert(hold) {
             tracing::info!(?hold, "holding an account's payments");
-            lease.renewals.insert(session, count);
-            (lease.left_s, *since) = (HOLD_LIFE.as_secs(), context.now);
-            HOLDS.put(context.writes, &(self.ward, hold), lease);
+            HOLDS.put(context.writes, &(self.ward, hold), &());
         }
     }
 
-    /// For the desk, which may have lost their curbs.
-    pub fn standing_holds(&self, context: &Context) -> impl Iterator<Item = Hold> {
-        self.holds.standing(context)
+    /// For the desk too, which may have lost their curbs.
+    pub fn standing_holds(&self, charter: &Charter) -> impl Iterator<Item = Hold> {
+        self.holds.iter().copied().filter(|it| it.stands(charter))
     }
 
-    /// Every few minutes: saves how long each hold has left, and drops those that the log has overtaken.
-    pub fn age_holds(&mut self, context: &mut Context) {
-        let Holds { ward, leases } = &mut self.holds;
-        leases.retain(|&hold, (lease, since)| {
-            if hold.is_overtaken(context.charter) {
-                HOLDS.remove(context.writes, &(*ward, hold));
-                return false;
-            }
-            let passed = context.now.since(*since);
-            if lease.left_s > 0 && passed >= SAVE_GAP {
-                (lease.left_s, *since) = (lease.left_s.saturating_sub(passed.as_secs()), context.now);
-                HOLDS.put(context.writes, &(*ward, hold), lease);
-                if lease.left_s == 0 {
-                    tracing::warn!(?hold, "a hold has run out, and its curb never came");
-                }
-            }
-            true
-        });
+    pub(super) fn drop_ended_holds(&mut self, context: &mut Context) {
+        for hold in self.holds.extract_if(.., |it| !it.stands(context.charter)) {
+            tracing::info!(?hold, "the log has ended a hold");
+            HOLDS.remove(context.writes, &(self.ward, hold));
+        }
     }
 }

@@ -70,7 +70,6 @@ impl Relay {
         self.heed_failures(now, None);
         self.check_health(now);
         if let Some(crier) = self.crier.as_mut().filter(|crier| is_due(crier.poll_timeout(), now)) {
-            self.chassis.with_turn(now, |turn| self.witnesses.iter_mut().for_each(|it| it.age_holds(turn)));
             for (parcel, audience) in
                 self.chassis.with_turn(now, |turn| crier.handle_timeout(turn, &self.witnesses))
             {

@@ -3,7 +3,7 @@
 import { download, get, post } from "../shared/api.js";
 import { action, announce, badge, h, sentence, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
-import { go } from "../shared/shell.js";
+import { go, link } from "../shared/shell.js";
 
 /**
  * The last answer to `GET /v1/steward`.
@@ -98,6 +98,11 @@ export function radioWarning() {
     : dropped && `Changes ${dropped[0]} to ${dropped[1]} were dropped, since another desk was at work. Make again any that the log lacks.`;
   return warning && h("p.note.bad", {}, warning);
 }
+
+/** A curb that was lost with an earlier desk. Only the steward can say whether it is still wanted. */
+export const heldNote = ({ member, change, witnesses }) =>
+  h("p.note.bad", {}, h("a", { href: link("member", { name: member }) }, theirs(member)),
+    `: ${change} was lost with an earlier desk, and ${witnesses} of 7 witnesses still hold their payments. Make it again, or thaw them.`);
 
 export const amendmentRow = (entry) =>
   h("li", {}, h("div.row", {},

@@ -7,7 +7,7 @@ import { search } from "../shared/names.js";
 import { plural } from "../shared/phrases.js";
 import { importer, summaryOf } from "../shared/sheets.js";
 import { link } from "../shared/shell.js";
-import { SLIP, amend, amendmentRow, desk, onceReady, radioWarning } from "./desk.js";
+import { SLIP, amend, amendmentRow, desk, heldNote, onceReady, radioWarning } from "./desk.js";
 
 const LISTED_MAX = 50;
 /** A limit of more than so many times the highest is queried once. */
@@ -34,6 +34,7 @@ function memberFollower({ withExpected = false } = {}) {
 
 export function members() {
   const [latest, list, count] = [memberFollower({ withExpected: true }), h("ul.rows", { "data-empty": "Nobody has that name." }), h("small")];
+  const held = h("div");
   let all = [];
   const row = ({ member, village, limit, frozen, in_force, left, leaving, opens_with }) =>
     h("li", {}, h("a.row", { href: opens_with == null ? link("member", { name: member }) : link("admit") },
@@ -49,11 +50,12 @@ export function members() {
   }
   async function refresh() {
     all = await latest();
+    showEach(held, desk.held, heldNote);
     find();
   }
   const finder = field("Find a member", { type: "search", oninput: find });
   const importing = importer("Admit many, or change their limits, from a spreadsheet", "Columns: name and limit, and for newcomers village and application.", previewSheet);
-  return { title: "Members", refresh, body: [h("a.button", { href: link("admit") }, "Admit a member"), importing, finder, list, count, h("a", { href: link("room") }, "Make room for more members")] };
+  return { title: "Members", refresh, body: [held, h("a.button", { href: link("admit") }, "Admit a member"), importing, finder, list, count, h("a", { href: link("room") }, "Make room for more members")] };
 }
 
 function aboutFreezing(freeze) {
@@ -121,9 +123,11 @@ export async function member({ name }) {
     show(awaited, own.filter((entry) => !entry.in_force && entry.kind !== "freeze"), (entries) =>
       entries.length > 0 && [h("h2", {}, "Not yet in force"), h("ul.rows", {}, entries.map(amendmentRow))]);
     show(limit, found.limit, () => limiting(found, all));
-    show(freezing, [frozen && own.findLast(({ kind }) => kind === "freeze"), desk.radio_answering], ([freeze]) => [
+    show(freezing, [frozen && own.findLast(({ kind }) => kind === "freeze"), desk.radio_answering, desk.held.filter(({ member }) => member === today)], ([freeze, , held]) => [
+      ...held.map(heldNote),
       h("div", {}, aboutFreezing(freeze)),
       action(frozen ? "Thaw" : "Freeze", () => amend("freeze", { member: name, frozen: !frozen }), frozen ? ".plain" : ".danger"),
+      !frozen && held.length > 0 && action("Thaw", () => amend("freeze", { member: name, frozen: false }), ".plain"),
       h("a", { href: link("move", { name }) }, "Move an account to a new key"),
     ]);
     show(opening, [found.opening], () => own.some(({ kind }) => kind === "admit" || kind === "join") && aboutOpening(found, all, expected));

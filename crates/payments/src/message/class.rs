@@ -51,6 +51,7 @@ impl Message {
             | Self::Compared { .. }
             | Self::Fetch { .. }
             | Self::Awake { .. }
+            | Self::Abstaining { .. }
             | Self::AskArchive { .. }
             | Self::Archive { .. }
             | Self::Closed { .. } => Class::Sync,

@@ -178,9 +178,8 @@ fn a_wiped_holder_of_an_early_freeze_abstains_whichever_three_hold_it() {
     assert_three_holders_stop_the_payment(false);
 }
 
-/// The other four vote, and the ward cannot tell that from a completed payment with one voter wiped.
+/// If the other four voted, the ward could not tell that from a completed payment with one voter wiped.
 #[test]
-#[should_panic(expected = "a frozen member has paid")]
 fn a_freeze_that_three_witnesses_hold_stops_a_payment() {
     assert_three_holders_stop_the_payment(true);
 }

@@ -1,6 +1,7 @@
 //! Curbs that are signed while the relays are hours behind with the log.
 
-use harrow_steward::desk::{Progress, Wait};
+use harrow_ledger::witness::Ban;
+use harrow_steward::desk::{LostCurb, Progress, Wait};
 
 use super::*;
 
@@ -179,18 +180,34 @@ fn is_paid_after_a_lost_freeze(
     later: &[(u64, Change)],
     hours: u64,
 ) -> bool {
+    let later = Vec::from_iter(later.iter().map(|(hours, change)| (hours * HOUR, change.clone())));
+    lose_a_freeze(day, lost, &later, vec![], hours).0
+}
+
+/// The same with other events, and times in seconds. It also gives what the next desk lists as lost at the end.
+fn lose_a_freeze(
+    day: &SignUpDay,
+    lost: &[Change],
+    later: &[(u64, Change)],
+    events: Vec<(u64, Verb)>,
+    hours: u64,
+) -> (bool, Vec<LostCurb>) {
     let (charter, at) = (&day.founded.charter, day.curbed_at);
     let deciders = &day.other_deciders()[..3];
     let back = deciders.iter().map(|&it| (at + HOUR, Verb::On { node: charter.relay_name(it).into() }));
     let faults = deaths(at - 600, deciders, charter).into_iter().chain(lose_desk(at + 600)).chain(back);
-    let scenario = day.scenario(faults.chain([(at + hours * HOUR, pay(1, day.far, STEWARD, 1000))]));
+    let scenario =
+        day.scenario(faults.chain(events).chain([(at + hours * HOUR, pay(1, day.far, STEWARD, 1000))]));
     // The limit is proposed first, so no seat has the text of the rest.
     let first = Change::Limit { member: STEWARD, limit: Amount::ZERO };
     let lost = (at..).step_by(5).zip([first].into_iter().chain(lost.to_vec()).chain([day.freeze(true)]));
-    let later = later.iter().map(|(hours, change)| (at + hours * HOUR, change.clone()));
+    let later = later.iter().map(|(after, change)| (at + after, change.clone()));
     let tasks = day.tasks(&scenario, lost.chain(later));
-    let run = play(&scenario, &tasks, at + (hours + 2) * HOUR).take_stock();
-    Fates::of(&scenario, &run.record).payments[0].arrived.is_some()
+    let mut simulation = play(&scenario, &tasks, at + (hours + 2) * HOUR);
+    let steward = handset(&scenario, &simulation, STEWARD);
+    let mut listed = steward.desk().unwrap().lost_curbs(steward.charter());
+    listed.retain(|it| it.member == day.far);
+    (Fates::of(&scenario, &simulation.take_stock().record).payments[0].arrived.is_some(), listed)
 }
 
 #[test]
@@ -211,9 +228,27 @@ fn the_next_desk_does_not_of_itself_end_the_hold_of_a_freeze_that_was_lost_behin
 }
 
 #[test]
-#[should_panic(expected = "the freeze is forgotten")]
-fn a_freeze_that_is_lost_undecided_with_the_desk_outlasts_its_hold() {
-    assert!(!is_paid_after_a_lost_freeze(&SignUpDay::new(40, 0), &[], &[], 52), "the freeze is forgotten");
+fn a_freeze_that_is_lost_undecided_with_the_desk_holds_for_days_and_the_next_desk_lists_it() {
+    let day = SignUpDay::new(40, 0);
+    let (is_paid, listed) = lose_a_freeze(&day, &[], &[], vec![], 52);
+    assert!(!is_paid, "the freeze is forgotten");
+    assert_eq!(listed, [LostCurb { member: day.far, ban: Ban::Paying, witnesses: 7 }]);
+}
+
+#[test]
+fn a_lost_limit_that_is_keyed_in_again_does_not_end_the_hold_of_the_freeze_behind_it() {
+    let day = SignUpDay::new(40, 0);
+    let others = Change::Limit { member: STEWARD, limit: 300.try_into().unwrap() };
+    assert!(!is_paid_after_a_lost_freeze(&day, &[day.limit(4000)], &[(2, others), (3, day.limit(4000))], 8));
+}
+
+#[test]
+fn a_thaw_just_after_the_next_desk_restarts_ends_a_hold_that_outlasts_the_freeze_made_again() {
+    let day = SignUpDay::new(40, 0);
+    let lost = [day.limit(6000), day.freeze(true), day.freeze(false)];
+    let later = [(3 * HOUR, day.freeze(true)), (5 * HOUR + 420, day.freeze(false))];
+    let restart = restart_desk(day.curbed_at + 5 * HOUR, 0.0).into_iter().collect();
+    assert_eq!(lose_a_freeze(&day, &lost, &later, restart, 8), (true, vec![]));
 }
 
 #[test]

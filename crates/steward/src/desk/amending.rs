@@ -10,7 +10,7 @@ use harrow_ledger::witness::Ban;
 use harrow_payments::Turn;
 
 use super::proposer::Means;
-use super::{Departure, Desk, TaskError};
+use super::{Departure, Desk, LostCurb, TaskError};
 use crate::Reader;
 use crate::gossip::accept;
 use crate::message::Message;
@@ -39,6 +39,11 @@ impl Desk {
     /// The numbers of changes that it took, and dropped undecided because another desk was at work. The next change ends that.
     pub fn dropped(&self) -> Option<RangeInclusive<u32>> {
         self.queue.dropped()
+    }
+
+    /// The curbs that witnesses still hold, and that an earlier desk never got decided. Only a desk that is level can tell.
+    pub fn lost_curbs(&self, charter: &Charter) -> Vec<LostCurb> {
+        if self.is_ready() { self.lost_curbs.list(self.draft(charter)) } else { Vec::new() }
     }
 
     pub(super) fn proceed(&mut self, turn: &Turn, is_forced: bool) -> Result<(), TaskError> {
@@ -70,7 +75,7 @@ impl Desk {
 
     /// Only the log can end a hold. So ahead of a thaw, freezes and thaws take the numbers that were lost.
     fn make_up_for_lost_words(&mut self, turn: &mut Turn, member: MemberId) -> Result<(), TaskError> {
-        while self.holds.outlasts_thaw(member, self.draft(turn.charter)) {
+        while self.lost_curbs.outlasts_thaw(member, self.draft(turn.charter)) {
             tracing::warn!(?member, "ending a hold whose curb was lost with a desk");
             let is_frozen = !self.draft(turn.charter).is_frozen(member);
             self.judge(turn, Change::Freeze { member, is_frozen })?;

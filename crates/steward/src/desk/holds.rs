@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_charter::stewardship::Amendment;
-use harrow_charter::{Charter, Class, MemberId, QUORUM, RelayId, SEATS};
+use harrow_charter::{Charter, Class, MemberId, RelayId};
 use harrow_ledger::witness::{Ban, Hold};
 use harrow_payments::Turn;
 
@@ -30,14 +30,12 @@ struct Delivery {
 pub struct Holds {
     /// By witness, and then by the curb's number.
     deliveries: BTreeMap<RelayId, BTreeMap<u32, Delivery>>,
-    /// What each relay last reported that it holds.
-    reported: BTreeMap<RelayId, Vec<Hold>>,
 }
 
 impl Holds {
     /// For the amendment of the `draft` that has this number.
     pub fn add(&mut self, now: Time, number: u32, member: MemberId, ban: Ban, draft: &Charter) {
-        let hold = Hold { member, after: draft.last_word_on(member, number - 1), ban };
+        let hold = Hold::until(number, member, ban, draft);
         let (due, wards) = match is_for_leaving(hold) {
             true => (now + LEAVING_WAIT, &draft.wards[..]),
             false => (now, core::slice::from_ref(draft.ward(draft.member(member).ward))),
@@ -62,25 +60,6 @@ impl Holds {
             (delivery.due, delivery.tries) = (now + RENEWAL_GAP, 0);
             delivery.serials.clear();
         }
-    }
-
-    pub fn hear_report(&mut self, relay: RelayId, holds: &[Hold]) {
-        self.reported.insert(relay, holds.iter().copied().take(PAGE_MAX).collect());
-        self.reported.retain(|_, it| !it.is_empty());
-    }
-
-    /// Whether a hold on the member, whose curb was lost with a desk, would still stand if the steward thawed them now.
-    /// One of three witnesses is honest.
-    pub fn outlasts_thaw(&self, member: MemberId, draft: &Charter) -> bool {
-        if !draft.is_member(member) {
-            return false;
-        }
-        // The charter takes no thaw of an account that is not frozen.
-        let edition = draft.edition();
-        let word = if draft.is_frozen(member) { edition + 1 } else { draft.last_word_on(member, edition) };
-        let reports = draft.witnesses(member).iter().filter_map(|seat| self.reported.get(seat));
-        let holders = reports.filter(|holds| holds.iter().any(|it| it.member == member && it.after >= word));
-        holders.count() > SEATS - QUORUM
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker, budget: &mut RoutineBudget) {

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::Time;
 use harrow_charter::stewardship::{Amendment, Change, Membership};
 use harrow_charter::{Charter, MemberId, RelayId, SiteId};
+use harrow_ledger::witness::Ban;
 use harrow_steward::Desk;
-use harrow_steward::desk::{self, Departure, Holdings, Passage, Verdict, Wait};
+use harrow_steward::desk::{self, Departure, Holdings, LostCurb, Passage, Verdict, Wait};
 use harrow_steward::vitals::{Sample, own_version};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -113,6 +114,26 @@ impl Notice {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Held {
+    pub member: String,
+    /// What was lost: `a freeze or a new key`, `a limit of` some sum, or `a leaving`.
+    pub change: String,
+    /// How many of the member's seven hold it.
+    pub witnesses: usize,
+}
+
+impl Held {
+    fn new(charter: &Charter, LostCurb { member, ban, witnesses }: LostCurb) -> Self {
+        let change = match ban {
+            Ban::Paying => "a freeze or a new key".into(),
+            Ban::PayingBeyond(limit) => format!("a limit of {}", crate::money::show(limit.hundredths())),
+            Ban::PayingAndBeingPaid => "a leaving".into(),
+        };
+        Self { member: charter.member(member).name.to_owned(), change, witnesses }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Overview {
     pub exchange: String,
     pub currency: String,
@@ -124,6 +145,9 @@ pub struct Overview {
     pub missing: Option<[u32; 2]>,
     /// The first and last number of changes that were dropped undecided, since another desk was at work.
     pub dropped: Option<[u32; 2]>,
+    /// Changes that were lost undecided with an earlier desk. Witnesses hold those payments until each is made again, or the member is thawed.
+    #[serde(default)]
+    pub held: Vec<Held>,
     /// If false, nothing can leave the desk.
     pub radio_answering: bool,
     pub deputy: Option<String>,
@@ -160,6 +184,7 @@ impl Overview {
             ready: desk.is_ready(),
             missing: desk.missing().map(|it| it.into_inner().into()),
             dropped: desk.dropped().map(|it| it.into_inner().into()),
+            held: desk.lost_curbs(charter).into_iter().map(|it| Held::new(charter, it)).collect(),
             radio_answering,
             deputy: charter.deputy_member().map(|it| charter.member(it).name.to_owned()),
             villages,

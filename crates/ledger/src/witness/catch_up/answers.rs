@@ -34,6 +34,7 @@ impl WitnessCore {
     pub fn hear_question(&mut self, context: &mut Context, peer: Seat, question: &Question) -> bool {
         if question.is_waking {
             self.fence.note_start(context, peer, question.started);
+            self.forget_what_was_heeded_by(peer);
         }
         if let Some(comparison) = self.catch_up.comparisons.get_mut(&peer)
             && question.has_forgotten

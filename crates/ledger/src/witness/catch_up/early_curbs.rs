@@ -83,11 +83,15 @@ impl PeersCurbs {
 }
 
 impl WitnessCore {
+    pub(in crate::witness) fn heeded_curbs(&self) -> impl Iterator<Item = Curb> {
+        self.catch_up.peers_curbs.heeded()
+    }
+
     /// Those on its ward's members, for a peer.
     pub(super) fn early_curbs(&self, charter: &Charter) -> Vec<EarlyCurb> {
         let members = &charter.ward(self.ward).members;
         let held = charter.curbs_ahead().map(|curb| EarlyCurb { curb, is_from_desk: true });
-        let heeded = self.catch_up.peers_curbs.heeded().map(|curb| EarlyCurb { curb, is_from_desk: false });
+        let heeded = self.heeded_curbs().map(|curb| EarlyCurb { curb, is_from_desk: false });
         let all = heeded.chain(held).filter(|it| members.binary_search(&it.curb.member).is_ok());
         BTreeMap::from_iter(all.map(|it| ((it.curb.number, it.curb.member), it))).into_values().collect()
     }
@@ -106,10 +110,10 @@ impl WitnessCore {
         context: &Context,
     ) -> Vec<&'a Order> {
         let (orders, charter) = (&submission.batch.orders, context.charter);
-        let heeded = Vec::from_iter(self.catch_up.peers_curbs.heeded());
+        let (heeded, holds) = (Vec::from_iter(self.heeded_curbs()), self.binding_holds(charter));
         let is_forbidden = |order: &&Order| {
             let stated = heeded.iter().copied().filter(|it| it.member == order.payer);
-            let curbs = Vec::from_iter(stated.chain(self.holds.curbs_on(order, context)));
+            let curbs = Vec::from_iter(stated.chain(holds.iter().filter_map(|it| it.curb_on(order))));
             let admits = |charter: &Charter| {
                 self.books.admits(
                     order,
