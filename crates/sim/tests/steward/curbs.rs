@@ -330,9 +330,7 @@ fn a_freeze_or_a_move_behind_lost_admissions_keeps_its_number_and_holds_until_th
     });
 }
 
-/// None is lost, but since there are holds the desk needs four hours for them.
 #[test]
-#[should_panic(expected = "it took over three hours")]
 fn more_than_a_page_of_lost_curbs_is_signed_again_though_two_witnesses_are_dead() {
     let day = SignUpDay::in_valley(Recipe { members: 18, handsets: 18, ..QUIET }, 60);
     let (lost_at, at) = (day.curbed_at + HOUR, day.curbed_at + 8 * HOUR);
