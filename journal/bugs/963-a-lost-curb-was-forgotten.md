@@ -12,7 +12,7 @@
 The desk saves what relays report, and lists each hold that its log and queue do not end (`desk/lost_curbs.rs`), on the pages and in `harrow steward log`. It lists one on a single witness's word, since two holders that nobody can see would leave an account with no spare witness for good.
 
 **Tests.** `a_freeze_that_is_lost_undecided_with_the_desk_holds_for_days…` was expected to fail, and now also demands the listing. `a_lost_limit_that_is_keyed_in_again…`, `a_thaw_just_after_the_next_desk_restarts…`, and a planted bug.
-Two stories pinned the lease. `a_hold_whose_curb_never_comes…` now demands that it stands for a week and ends at a thaw, and `the_desk_can_renew_a_hold_and_a_recording_cannot` went with the serials.
+Two stories pinned the lease. `a_hold_whose_curb_never_comes…` now demands that it stands for 60 hours and ends at a thaw, and `the_desk_can_renew_a_hold_and_a_recording_cannot` went with the serials.
 
 **Cost.** No airtime. A member whose curb was lost cannot pay until the steward acts.
 

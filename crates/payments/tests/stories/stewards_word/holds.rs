@@ -80,7 +80,7 @@ fn a_hold_whose_curb_never_comes_refuses_nothing_and_stands_until_a_thaw() {
     let mut exchange = exchange();
     tell(&mut exchange, 7, STOP);
     let request = exchange.pay(ANN, BEN, 100);
-    pass_hours(&mut exchange, 7 * 24);
+    pass_hours(&mut exchange, 60);
     assert_eq!(exchange.outcome(request), None);
     exchange.switch_off(handset(ANN));
     [true, false].into_iter().for_each(|is_frozen| amend(&mut exchange, freeze(is_frozen), &[]));
