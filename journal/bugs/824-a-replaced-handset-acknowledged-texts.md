@@ -1,5 +1,5 @@
 # 824. A replaced handset that was left on acknowledged texts that the member never got
-**State:** fixed for a handset that its replacement or its ward can reach. Open behind a cut, and on a market day for one that has missed its notices.
+**State:** fixed for a handset that its replacement or its ward can reach. Behind a cut, and on a market day for one that has missed its notices, the sender repairs it: [964](964-texts-taken-behind-a-cut.md).
 
 It was recorded as a limit, and a model then showed it on real processes and in 14 storms.
 

@@ -6,7 +6,7 @@ use harrow_base::bits::{Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, Class, MemberId, Parcel, Tenancy, Urgency};
+use harrow_charter::{Address, Charter, Class, MemberId, Parcel, Tenancy, Tenure, Urgency};
 use harrow_language::{Model, compress, expand};
 
 use crate::Effects;
@@ -16,7 +16,7 @@ use crate::outgoing::Outgoing;
 use crate::pace::{Apart, Load, Pace};
 use crate::seal::Seal;
 use crate::store::Pair;
-use crate::wire::{Chain, Context, Message, Unreadable};
+use crate::wire::{Chain, Context, DateS, Message, Unreadable};
 
 pub struct Conversation {
     pub outgoing: Outgoing,
@@ -38,6 +38,8 @@ pub enum Heard {
     /// We have turned to a life, so parcels that could not be read before are worth another try.
     Turned,
     Challenge(u32),
+    /// The other member's account has been taken over. Its holder challenges too.
+    TakenOver(DateS, Option<u32>),
 }
 
 /// What a conversation begins from, whenever in a run it is opened.
@@ -66,6 +68,7 @@ impl Envelope {
             Message::Probe { .. } | Message::Report { .. } | Message::Refused(..) => Class::Query,
             Message::Text { .. }
             | Message::Challenge { .. }
+            | Message::TakenOver { .. }
             | Message::Proof { .. }
             | Message::Follows { .. } => Class::Plain,
         };
@@ -196,6 +199,7 @@ impl Conversation {
                 self.incoming.handle_follows(now, at.position, latest, effects)
             }
             Message::Challenge { nonce } => return Ok(Heard::Challenge(nonce)),
+            Message::TakenOver { date_s, nonce } => return Ok(Heard::TakenOver(date_s, nonce)),
             Message::Proof { lineage, unacked, standing, .. } => {
                 // A thief can claim any takeover, but must not outrank the member's next key.
                 let highest =
@@ -219,6 +223,7 @@ impl Conversation {
         &mut self,
         now: Time,
         date: Option<Time>,
+        takeover: Option<(Tenure, DateS)>,
         language: &Model,
         dice: &mut Dice,
         effects: &mut Effects,
@@ -244,7 +249,7 @@ impl Conversation {
             text.parcel.clone_from(&parcel.bytes);
             effects.parcels.push(parcel);
         }
-        if let Some(challenge) = self.incoming.poll_challenge(now, dice) {
+        if let Some(challenge) = self.incoming.poll_challenge(now, takeover, dice) {
             self.say(&challenge, effects);
         }
         if let Some((probe, urgency)) = self.outgoing.poll_probe(now) {

@@ -1,7 +1,7 @@
 //! The texts that have arrived. Only the disk limits how many. Delivery never looks here: it goes by
 //! `Reached`, so a text that is deleted does not come again.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Writes};
@@ -57,6 +57,11 @@ impl Inbox {
 
     pub fn pairs(&self) -> impl Iterator<Item = Pair> {
         self.texts.values().map(|stored| stored.pair)
+    }
+
+    /// Those with a text that was stored from this reading of the clock on.
+    pub fn pairs_since(&self, since: Time) -> BTreeSet<Pair> {
+        self.texts.values().filter(|stored| stored.at >= since).map(|stored| stored.pair).collect()
     }
 
     pub fn entries(&self) -> impl Iterator<Item = InboxEntry> {

@@ -22,7 +22,7 @@ use crate::lineage::{Life, Lineage, Origin, Run, Standing};
 use crate::pace::{LATE_ARRIVAL, Pace, REPEAT_GAP};
 use crate::reached::{Candidate, Reached, Refusal};
 use crate::store::{IdempotencyKey, KEYS_STORED, Pair, REACHED};
-use crate::wire::{Chain, Mark, Message, Unacked, WINDOW};
+use crate::wire::{Chain, DateS, Mark, Message, Unacked, WINDOW};
 
 /// A text whose turn has come.
 pub struct Arrival {
@@ -242,11 +242,25 @@ impl Incoming {
         self.challenge_due = Some(due);
     }
 
-    /// The nonce stays the same until it is answered, so that a slow proof still counts.
-    pub fn poll_challenge(&mut self, now: Time, dice: &mut Dice) -> Option<Message> {
+    /// The nonce stays the same until it is answered, so that a slow proof still counts. It gives the date of the
+    /// handset's `takeover` until a text has been stored since.
+    pub fn poll_challenge(
+        &mut self,
+        now: Time,
+        takeover: Option<(Tenure, DateS)>,
+        dice: &mut Dice,
+    ) -> Option<Message> {
         self.challenge_due.take_if(|due| *due <= now)?;
         (self.challenged_at, self.is_challenging) = (Some(now), true);
-        Some(Message::Challenge { nonce: *self.nonce.get_or_insert_with(|| dice.random()) })
+        let nonce = *self.nonce.get_or_insert_with(|| dice.random());
+        Some(match takeover {
+            Some((tenure, date_s))
+                if self.tenure == Some(tenure) && self.reached.stored_under() != tenure =>
+            {
+                Message::TakenOver { date_s, nonce: Some(nonce) }
+            }
+            _ => Message::Challenge { nonce },
+        })
     }
 
     pub fn handle_proof(

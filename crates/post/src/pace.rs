@@ -35,6 +35,10 @@ const REORDER_WAIT_MAX: Duration = Duration::from_secs(300);
 /// The least time between two reports, or two challenges, in one conversation.
 pub const REPEAT_GAP: Duration = Duration::from_secs(30);
 
+/// When a handset that has stood down tells those whose texts it took. Nothing tells it that one has heard.
+pub const STANDING_DOWN_GAPS: [Duration; 4] =
+    [Duration::ZERO, Duration::from_secs(900), Duration::from_secs(3 * 3600), Duration::from_secs(24 * 3600)];
+
 /// From a parcel that the mesh has given back to the next try. Only this handset pays for these.
 pub const STRANDED_WAIT: Duration = Duration::from_secs(20);
 /// A text that leaves this long after it was written says so, for about two bytes.

@@ -25,7 +25,11 @@ const UNORDERED: u64 = OVERTAKEN + 1;
 const REPLACED: u64 = OVERTAKEN + 2;
 const FOLLOWS: u64 = OVERTAKEN + 3;
 const OUTRANKED: u64 = OVERTAKEN + 4;
+const TAKEN_OVER: u64 = OVERTAKEN + 5;
 const SECONDS_ORDER: u32 = 12;
+
+/// A date by radio, in seconds.
+pub type DateS = u32;
 
 /// A position in the outbox as one life of the sender has it. It stands for one text, or for all before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -79,6 +83,8 @@ pub enum Message {
     Refused(Mark, Refusal),
     /// The answer to a refusal that asks: "This text was written after your latest."
     Follows { at: Mark, latest: Run },
+    /// "My account was taken over then, so send again what you have written since." From its holder it is a challenge too.
+    TakenOver { date_s: DateS, nonce: Option<u32> },
 }
 
 /// What the reader of a message already knows.
@@ -183,6 +189,14 @@ impl Message {
                 out.number(at.position, NUMBER_ORDER);
                 out.number(FOLLOWS, 0);
             }
+            Self::TakenOver { date_s, nonce } => {
+                out.fixed(0b11101, 5);
+                out.number(0, NUMBER_ORDER);
+                out.number(TAKEN_OVER, 0);
+                out.fixed((*date_s).into(), 32);
+                out.flag(nonce.is_some());
+                nonce.inspect(|&it| out.fixed(it.into(), 32));
+            }
             Self::Challenge { nonce } => {
                 out.fixed(0b1111000, 7);
                 out.fixed((*nonce).into(), 32);
@@ -243,6 +257,10 @@ impl Message {
                         let (expected, latest) = context.expected.zip(context.latest).ok_or(Malformed)?;
                         Self::Follows { at: Mark { position: ack.position, ..expected }, latest }
                     }
+                    TAKEN_OVER => Self::TakenOver {
+                        date_s: input.fixed(32)? as DateS,
+                        nonce: input.flag()?.then(|| input.fixed(32)).transpose()?.map(|it| it as u32),
+                    },
                     REPLACED => Self::Refused(ack, Refusal::Replaced(parse_tenure(input)?)),
                     wanted => Self::Report { ack, wanted: wanted.try_into().map_err(|_| Malformed)? },
                 }

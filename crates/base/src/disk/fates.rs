@@ -250,6 +250,8 @@ impl Fate {
             0x92 => Fate { salvage: Salvage::Rows, ..DESK }, // DROPPED
             0x98 => RELAY,                                   // HOLDS
             0x99 => DESK,                                    // REPORTED
+            0x9a => LOCAL,                                   // TAKEN_OVER
+            0x9b => LOCAL,                                   // REDELIVERED
 
             0xa0 => LOCAL,              // LINES
             0xa1 => LOCAL.named(Calls), // CALLS

@@ -2,6 +2,7 @@
 //!
 //! Its replacement sends notices to their common address, ever more seldom. A handset that may have missed those, since it was
 //! off or out of reach, asks its ward when a text comes. Either way it leaves texts unread until it has the answer.
+//! What it takes behind a cut is sent again by the post, once that has the takeover's date.
 
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
@@ -157,6 +158,10 @@ impl Handset {
 
     /// Reads the parcels that need wait no longer. A village that is cut off from its ward must still be able to talk.
     pub(super) fn tend_unread(&mut self, now: Time) {
+        // The post needs the date of a takeover before it challenges any sender.
+        for (member, date) in Vec::from_iter(self.wallet.take_takeover_dates()) {
+            self.with_post(now, |post| post.handle_takeover_date(now, member, date));
+        }
         if self.replacement.waits_until.take_if(|until| *until <= now).is_some() {
             self.replacement.excused = self.chassis.mesh.in_reach_since(now);
         }

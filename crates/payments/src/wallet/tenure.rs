@@ -22,6 +22,11 @@ impl Wallet {
         self.purses.iter_mut().filter_map(|purse| purse.payer.take_other_takeover().then_some(purse.member))
     }
 
+    /// The dates of the takeovers by which it has come to hold an account, or has stood down, since this was last asked.
+    pub fn take_takeover_dates(&mut self) -> impl Iterator<Item = (MemberId, Time)> {
+        self.purses.iter_mut().filter_map(|purse| Some((purse.member, purse.payer.take_takeover_date()?)))
+    }
+
     /// The member wants this handset to hold the account again. Its held payments stay held.
     pub fn take_back(&mut self, turn: &mut Turn, member: MemberId) {
         self.with_purse(turn, member, |purse, turn| purse.payer.take_back(&mut turn.context()));

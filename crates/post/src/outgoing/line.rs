@@ -6,12 +6,13 @@ use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use core::iter;
 
+use harrow_base::Time;
 use harrow_base::disk::Writes;
 
 use super::Outgoing;
 use crate::lineage::{Life, Origin, Run, runs_of};
-use crate::store::{ACKED, IdempotencyKey, OUTBOX, SET_ASIDE, UNSENT, Unsent, Written};
-use crate::{Effects, Notice};
+use crate::store::{ACKED, IdempotencyKey, KEYS_SENT, OUTBOX, SET_ASIDE, UNSENT, Unsent, Written};
+use crate::{Effects, Folder, Notice};
 
 /// How the texts at the head of the line have ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -103,6 +104,33 @@ impl Outgoing {
             ACKED.put(&mut effects.writes, &self.pair, &position);
         }
         self.is_spent |= end == End::GivenUp || self.detour().map(Unsent::life) != line;
+    }
+
+    /// Has the texts that were written from this `date` on wait again, as far back as all still have their words. Says whether
+    /// any had been acknowledged. A new life must then begin.
+    pub fn take_back_acks(
+        &mut self,
+        now: Time,
+        today: Option<Time>,
+        date: Time,
+        writes: &mut Writes,
+    ) -> bool {
+        let may_go_again = |&at: &u64| {
+            let it = &self.outbox[at as usize];
+            let by_timer = today.filter(|_| at >= self.written_from).map(|today| today - now.since(it.at));
+            it.date.or(by_timer) >= Some(date) && it.folder != Folder::Deleted && !it.is_overtaken
+        };
+        let Some(first) = (0..self.acked).rev().take_while(may_go_again).last() else { return false };
+        tracing::info!(pair = ?self.pair, first, "texts go again, since a replaced handset may have taken them");
+        // The second copy of the waiting texts takes up only what is written.
+        for at in first.saturating_sub(1)..core::mem::replace(&mut self.acked, first) {
+            let written = &self.outbox[at as usize];
+            OUTBOX.put(writes, &(self.pair, at), written);
+            let origin = Origin { author: written.life, position: at };
+            self.keys.get(&origin).inspect(|key| KEYS_SENT.put(writes, &(self.pair, origin), key));
+        }
+        ACKED.put(writes, &self.pair, &first);
+        true
     }
 
     fn advance_detour(&mut self, position: u64, end: End, effects: &mut Effects) {

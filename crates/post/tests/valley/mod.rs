@@ -314,6 +314,10 @@ impl Valley {
         self.act(handset_of(member), |post, now| post.handle_other_takeover(now, member));
     }
 
+    pub fn date_takeover(&mut self, member: MemberId, date: Time) {
+        self.act(handset_of(member), |post, now| post.handle_takeover_date(now, member, date));
+    }
+
     /// The witnesses certify a takeover by this handset.
     pub fn take_over(&mut self, member: MemberId) {
         let index = handset_of(member);

@@ -266,15 +266,63 @@ fn a_restarted_handset_that_is_cut_off_from_its_ward_still_takes_a_neighbours_te
     });
 }
 
-/// It cannot tell this from a day on which nobody has replaced it. See `docs/known-issues.md`.
-#[test]
-#[should_panic(expected = "the old handset has acknowledged it")]
-fn a_replaced_handset_that_is_cut_off_with_the_sender_acknowledges_no_text() {
-    let valley = &mut Valley::new(1);
-    let cast = Cast::of(valley, 1).unwrap();
+/// The old handset cannot tell this from a day on which nobody has replaced it. Returns the new one.
+fn acknowledge_behind_a_cut(valley: &mut Valley, cast: Cast) -> RadioId {
     valley.carry(cast.beas, cast.home);
+    valley.text(cast.beas, cast.bea, cast.ann, "Read long ago");
     valley.run(HOUR);
     valley.medium.cut(&[cast.home]);
     let new = replace(valley, cast, cast.home, cast.away);
-    assert_text_waits_for(valley, cast, new);
+    valley.text(cast.beas, cast.bea, cast.ann, "Come at six");
+    assert!(valley.within(30 * MINUTE, |it| it.handset(cast.beas).outbox()[1].delivered));
+    assert_eq!(valley.inbox(cast.old), ["Read long ago", "Come at six"]);
+    new
+}
+
+fn assert_gets(valley: &mut Valley, cast: Cast, new: RadioId, bodies: &[&str]) {
+    let is_settled = |it: &Valley| it.handset(cast.beas).outbox().iter().all(|it| it.delivered);
+    assert!(
+        valley.within(8 * HOUR, |it| it.inbox(new) == bodies && is_settled(it)),
+        "{:?}",
+        valley.inbox(new)
+    );
+}
+
+#[test]
+fn a_text_that_a_replaced_handset_took_behind_a_cut_reaches_the_new_one_once_that_heals() {
+    always(1, |valley, cast| {
+        let new = acknowledge_behind_a_cut(valley, cast);
+        valley.medium.cut(&[]);
+        assert_gets(valley, cast, new, &["Come at six"]);
+    });
+}
+
+#[test]
+fn a_text_that_a_replaced_handset_took_and_died_with_comes_ahead_of_its_senders_next() {
+    always(1, |valley, cast| {
+        let new = acknowledge_behind_a_cut(valley, cast);
+        valley.switch_off(cast.old);
+        valley.medium.cut(&[]);
+        for handset in [new, cast.beas] {
+            valley.switch_off(handset);
+            valley.switch_on(handset, Start::Restart);
+        }
+        valley.text(cast.beas, cast.bea, cast.ann, "Bring eggs");
+        assert_gets(valley, cast, new, &["Come at six", "Bring eggs"]);
+    });
+}
+
+/// Nothing tells the sender of the takeover. See `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the text is only on the old handset")]
+fn a_text_that_a_replaced_handset_took_and_died_with_comes_though_its_sender_writes_no_more() {
+    let valley = &mut Valley::new(1);
+    let cast = Cast::of(valley, 1).unwrap();
+    let new = acknowledge_behind_a_cut(valley, cast);
+    valley.switch_off(cast.old);
+    valley.medium.cut(&[]);
+    assert!(
+        valley.within(8 * HOUR, |it| it.inbox(new) == ["Come at six"]),
+        "the text is only on the old handset"
+    );
 }

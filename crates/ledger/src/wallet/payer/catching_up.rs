@@ -81,7 +81,7 @@ impl Payer {
         if gap >= Gap::Lost {
             self.leases.note_unseen(cx.writes);
             self.hold_doubtful(cx, Elsewhere::Unknown);
-            self.note_passed(cx, Passed::Takeover);
+            self.note_passed(cx, Passed::Takeover, None);
         }
         if page.until.saturating_sub(first) as usize > page.orders.len() {
             let late = self.payments.open().filter(|(_, it)| it.place >= named);

@@ -7,6 +7,7 @@
 
 use alloc::collections::BTreeMap;
 
+use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{MemberId, Tenancy};
 
@@ -40,6 +41,8 @@ pub(super) struct Device {
     owes_void: bool,
     /// Until [the post is told](Payer::take_other_takeover).
     has_passed_takeover: bool,
+    /// That of the takeover by which the tenancy last changed, until [the post is told](Payer::take_takeover_date).
+    takeover_date: Option<Time>,
 }
 
 pub(in crate::wallet) fn load_title(member: MemberId, disk: &Disk) -> Result<Title, Damaged> {
@@ -60,7 +63,14 @@ pub(in crate::wallet) fn choose(
 impl Device {
     pub fn load(member: MemberId, disk: &Disk, title: Title, state: DeviceState) -> Result<Self, Damaged> {
         let owes_void = VOIDS_OWED.load::<BTreeMap<_, _>>(disk)?.contains_key(&member);
-        let mut device = Self { state, is_retired: false, title, owes_void, has_passed_takeover: false };
+        let mut device = Self {
+            state,
+            is_retired: false,
+            title,
+            owes_void,
+            has_passed_takeover: false,
+            takeover_date: None,
+        };
         if title.tenancy() == Tenancy::TakingOver {
             device.fall_behind();
         }
@@ -160,9 +170,17 @@ impl Payer {
         self.retitle(cx, |title| title.under_key(moves as u32));
     }
 
-    pub(super) fn note_passed(&mut self, cx: &mut Context, passed: Passed) {
+    pub(super) fn note_passed(&mut self, cx: &mut Context, passed: Passed, date: Option<Time>) {
+        let before = self.tenancy();
         self.device.has_passed_takeover |= passed == Passed::Takeover;
         self.retitle(cx, |title| title.after(passed));
+        if self.tenancy() != before {
+            self.device.takeover_date = date.filter(|_| passed != Passed::Forgotten);
+        }
+    }
+
+    pub fn take_takeover_date(&mut self) -> Option<Time> {
+        self.device.takeover_date.take()
     }
 
     /// Whether it has passed another handset's takeover since this was last asked. What the member wrote here until then may

@@ -107,7 +107,7 @@ impl Payer {
             claimed: None,
         };
         self.move_on(cx, account);
-        passed.inspect(|&passed| self.note_passed(cx, passed));
+        passed.inspect(|&passed| self.note_passed(cx, passed, Some(date)));
         // A guest works beside whichever handset holds the account.
         if passed == Some(Passed::Takeover) && !self.is_guest {
             self.hold_doubtful(cx, Elsewhere::Unknown);
