@@ -40,6 +40,7 @@ impl Message {
             | Self::Open { .. }
             | Self::Inquiry { .. }
             | Self::WantReport { .. }
+            | Self::Abstaining { .. }
             | Self::Reported { .. }
             | Self::WantPaper { .. }
             | Self::Paper { .. } => Class::Query,
@@ -51,7 +52,6 @@ impl Message {
             | Self::Compared { .. }
             | Self::Fetch { .. }
             | Self::Awake { .. }
-            | Self::Abstaining { .. }
             | Self::AskArchive { .. }
             | Self::Archive { .. }
             | Self::Closed { .. } => Class::Sync,

@@ -1,6 +1,9 @@
 //! Tells each peer what the seat abstains from, since the desk may be gone before it has reached them all.
 //!
 //! Nothing is sent for a curb that the log brings promptly. Otherwise each pair of seats exchanges one statement each way.
+//! A log that is late for want of airtime is the commonest cause, so then the statements go one at a time, and seldom.
+
+use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_charter::{SEATS, Urgency};
@@ -16,6 +19,8 @@ use crate::turn::Turn;
 #[derive(Default)]
 pub struct HoldSharing {
     peers: [Peer; SEATS],
+    /// While airtime is short it tells no peer before then.
+    rests_until: Option<Time>,
 }
 
 #[derive(Default)]
@@ -78,13 +83,25 @@ impl HoldSharing {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, me: &Replica) {
         self.review(turn, me);
-        for (seat, peer) in self.peers.iter_mut().enumerate() {
-            if peer.due.is_some_and(|due| due <= turn.now) {
-                peer.asked = Some(state(turn, me, seat, None));
-                peer.due = Some(turn.after_about(turn.allow_for_queues(AGAIN.after(peer.tries))));
-                peer.tries += 1;
+        let is_due = |&seat: &Seat| self.peers[seat].due.is_some_and(|due| due <= turn.now);
+        let mut seats = Vec::from_iter(me.peers().filter(is_due));
+        seats.sort_by_key(|&seat| self.peers[seat].tries);
+        for seat in seats {
+            let peer = &mut self.peers[seat];
+            if !turn.are_relays_idle() || turn.is_dry() || turn.carrier.is_jammed() {
+                // The rest comes first, since the log is most likely on its way.
+                let rests_until = *self.rests_until.get_or_insert(turn.now + BUSY_GAP);
+                if turn.now < rests_until {
+                    peer.due = Some(rests_until.min(turn.now + FIRST_WAIT));
+                    continue;
+                }
             }
+            self.rests_until = None;
+            peer.asked = Some(state(turn, me, seat, None));
+            peer.due = Some(turn.after_about(turn.allow_for_queues(AGAIN.after(peer.tries))));
+            peer.tries += 1;
         }
+        self.rests_until = self.rests_until.filter(|_| self.due().is_some());
     }
 
     pub fn due(&self) -> Option<Time> {

@@ -121,6 +121,17 @@ fn witnesses_that_were_cut_off_hold_within_twenty_minutes_of_their_return() {
 }
 
 #[test]
+fn among_busy_relays_each_holder_tells_one_peer_in_half_an_hour() {
+    let mut exchange = exchange();
+    exchange.scarcity = 0.6;
+    tell(&mut exchange, 3, STOP);
+    exchange.wait_s(2400);
+    assert_eq!(count_statements(&exchange), 6);
+    exchange.wait_s(3 * HOUR_S);
+    assert!(!is_stolen(&mut exchange, 1));
+}
+
+#[test]
 fn a_hold_outlives_the_wiping_of_each_witness_in_turn() {
     let mut exchange = exchange();
     tell(&mut exchange, 7, STOP);
