@@ -57,6 +57,17 @@ A model found no way round the claim as it stands, where an order may spend all 
 - To pay both need not break the limit, if an order of one round may spend only half the room. At most two orders can have three reports, so both fit.
 - Six votes do end the ambiguity, since four honest reporters leave a rival five votes at most. Six in one round, with prevotes where only five seats answer, costs a healthy ward no second round.
 
+### Their prices
+Neither way can be made to cost only when the fault happens. To its payee, history A looks like any sound payment, so a rule that tells A from B must change what a sound payment does. These are counts, and no day was played.
+
+| way | who pays | and besides |
+|---|---|---|
+| Six votes, or five on a clearance | Every batch takes a fifth step between seats, where it takes four, and waits for the sixth seat. With two seats down each order goes round twice, and alone | A payee must then refuse five plain votes, which the brief calls final |
+| Half the room in one round, and pay both | Each payment of over half its payer's room goes round twice, and alone. On the market days of valleys 17, 18 and 1 that is 1.4 to 1.6% of payments if every taking can be proved at once, and 6.5 to 9.3% on credit alone | Two payments at one number, which the second promise forbids. Totals, checkpoints, audits and the verifier all count one |
+
+A third was tried on paper: each vote signs the set of voters that it has seen, so that the last honest voter holds proof of the rest. A and B still look alike if the liars vote last.
+The loss also needs the payee's handset to go before the ward has asked it for the certificate, which is at a witness's second nudge. Nothing was built.
+
 ## Costs
 - By count, a stuck number takes one question and six answers, the same again for the promises, and a ballot's two laps. A number with one or two votes, or a split, is asked about at each nudge of each voter, which backs off to six hours.
 - **A thief's order with three votes is paid unasked.** The thief could have had that by opening a round. So a freeze that three or four witnesses hold only delays a payment, and one that five hold stops it. With four votes beside one wiped seat, the ward holds just what it would after a completed payment.

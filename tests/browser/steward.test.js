@@ -227,3 +227,18 @@ test("no file or code carries an amendment off before it is decided, unless the 
   expect((await welcome()).body.codes).toHaveLength(1);
   expect((await pay()).status).toBe(200);
 });
+
+test("a desk says whose payments a lost freeze still holds, and offers the thaw", async ({ valley, context }) => {
+  await context.route("**/v1/steward", async (route) => {
+    const overview = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...overview, held: [{ member: "Ada", change: "a freeze or a new key", witnesses: 7 }] } });
+  });
+  const desk = await openDesk(valley, context);
+  const note = desk.getByText("a freeze or a new key was lost with an earlier desk, and 7 of 7 witnesses");
+  await expect(note).toBeVisible();
+  await inspect(desk, "steward-held");
+  await note.getByRole("link", { name: "Ada" }).click();
+  await expect(desk.getByRole("button", { name: /^(Freeze|Thaw)$/ })).toHaveCount(2);
+  await inspect(desk, "steward-held-member");
+  await context.unrouteAll({ behavior: "ignoreErrors" });
+});

@@ -123,7 +123,7 @@ fn witnesses_that_were_cut_off_hold_within_twenty_minutes_of_their_return() {
 #[test]
 fn among_busy_relays_each_holder_tells_one_peer_in_half_an_hour() {
     let mut exchange = exchange();
-    exchange.scarcity = 0.6;
+    exchange.scarcity_at_home = 0.6;
     tell(&mut exchange, 3, STOP);
     exchange.wait_s(2400);
     assert_eq!(count_statements(&exchange), 6);
