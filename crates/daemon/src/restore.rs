@@ -68,6 +68,7 @@ pub fn restore(
     let is_vouched = |own| makers.contains(&own) && household.contains(&own) && latest.has_held_desk(own);
     let (desk, unvouched): (BTreeMap<_, _>, _) = desks.into_iter().partition(|&(own, _)| is_vouched(own));
     let speaks = makers.iter().chain(household).copied().filter(|&own| is_present(own)).collect();
+    let every_part = backed_up.clone();
     let absent = rows::keep_vouched(&mut backed_up, &speaks, holder, latest, &Pairings);
     let absent = absent.map_err(|_| BackupError::NotOurs)?;
 
@@ -84,7 +85,17 @@ pub fn restore(
     ];
     let reasons = reasons.into_iter().filter(|&(is_so, _)| is_so).map(|(_, words)| words.to_owned());
     let shelved = placed.iter().filter(|(_, placed)| matches!(placed, Placed::Shelved(Some(_))));
-    let absent = household.iter().filter(|own| absent.contains(own)).map(|&own| is_absent(own, latest));
+    // A housemate may have restored their part already.
+    let adds_nothing = |own: MemberId| {
+        let (mut part, mut with_part) = (every_part.clone(), rows.clone());
+        rows::keep_vouched(&mut part, &[own].into(), holder, latest, &Pairings).is_ok()
+            && rows::add_backup(&mut with_part, part, names_exchange).is_ok()
+            && with_part == rows
+    };
+    let absent = household
+        .iter()
+        .filter(|&&own| absent.contains(&own) && !adds_nothing(own))
+        .map(|&own| is_absent(own, latest));
     let shelved = shelved.map(|&(own, _)| is_shelved(own, latest));
     let reasons = Vec::from_iter(reasons.chain(shelved).chain(absent));
     let left_out = Some(reasons.join(" ")).filter(|words| !words.is_empty());

@@ -184,8 +184,8 @@ async fn backups_of_a_till_and_a_household_from_each_release_restore_whole() {
             for member in &members {
                 let answer: Value =
                     exchange.unlock(&handset, member).await.upload("/v1/backup", file.clone()).await.unwrap();
-                // Each is told that the other has a part of it to restore.
-                let due = members.iter().find(|&other| other != member).map(|it| {
+                // Only the first is told that the other has a part of it to restore.
+                let due = members.iter().skip_while(|&other| other != member).nth(1).map(|it| {
                     format!("The backup has texts, payments or audits of {it}. Those were left out: have {it} restore it.")
                 });
                 if exchange.is_read_only {
