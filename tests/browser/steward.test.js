@@ -229,7 +229,7 @@ test("no file or code carries an amendment off before it is decided, unless the 
 });
 
 test("a desk says whose payments a lost freeze still holds, and offers the thaw", async ({ valley, context }) => {
-  await context.route("**/v1/steward", async (route) => {
+  await context.route(/\/v1\/steward\??$/, async (route) => {
     const overview = await (await route.fetch()).json();
     await route.fulfill({ json: { ...overview, held: [{ member: "Ada", change: "a freeze or a new key", witnesses: 7 }] } });
   });
