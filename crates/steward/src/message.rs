@@ -228,6 +228,8 @@ pub enum Vote {
     Outbid(u32),
     /// It holds this many amendments. One of the two must catch up with the other first.
     Edition(u32),
+    /// It has accepted the run, and an earlier desk's next one. This is what it would say of that if asked to promise again.
+    AcceptedBefore(Testimony<Run>, Option<LogHead>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

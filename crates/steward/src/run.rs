@@ -119,6 +119,10 @@ impl Run {
         self.texts.iter().any(|it| it.number == number) || self.lapsed_after.is_some_and(|it| it < number)
     }
 
+    pub(crate) fn has_texts(&self) -> bool {
+        !self.texts.is_empty()
+    }
+
     pub(crate) fn is_of(&self, amendments: &[Amendment]) -> bool {
         self.digest == digest(amendments)
     }

@@ -42,10 +42,18 @@ impl Seat {
 
     pub fn accept(&mut self, turn: &mut Turn, proposal: &Proposal<Run>) -> Vote {
         let vote = self.vote(turn, proposal.ballot, |it| it.accept(proposal).then_some(Vote::Accepted));
-        if vote == Vote::Accepted && self.acceptor.accepted.contains_key(&proposal.after) {
+        if vote != Vote::Accepted {
+            return vote;
+        } else if self.acceptor.accepted.contains_key(&proposal.after) {
             ACCEPTED.put(turn.writes(), &proposal.after, proposal);
         }
-        vote
+        // Five such answers must fit in one circuit, so not with texts.
+        let next = self.acceptor.accepted.get(&proposal.until);
+        let has_next = next.is_some_and(|it| it.ballot < proposal.ballot && !it.value.has_texts());
+        match has_next.then(|| self.promise(turn, proposal.ballot, proposal.until)) {
+            Some(Vote::Promised(testimony, reserved)) => Vote::AcceptedBefore(testimony, reserved),
+            _ => vote,
+        }
     }
 
     fn vote(

@@ -47,18 +47,20 @@ impl Model {
 
     /// The desk may hold any part of what was signed.
     fn lead(&self, ward: &Ward, ballot: Ballot, ends: &mut BTreeSet<Ward>) {
-        let quorum = self.quorums[ballot.term as usize - 1];
         ends.insert(ward.clone());
-        for edition in 0..=ward.edition().min(NUMBERS - 1) {
-            let mut proposals = BTreeSet::new();
-            for finding in self.findings(ward, edition, quorum) {
-                match finding {
-                    Some(found) => _ = proposals.insert((Proposal { ballot, ..found }, false)),
-                    None => proposals.extend(fresh(ballot, edition).map(|it| (it, true))),
-                }
+        (0..=ward.edition().min(NUMBERS - 1)).for_each(|edition| self.lead_from(ward, ballot, edition, ends));
+    }
+
+    fn lead_from(&self, ward: &Ward, ballot: Ballot, edition: u32, ends: &mut BTreeSet<Ward>) {
+        let quorum = self.quorums[ballot.term as usize - 1];
+        let mut proposals = BTreeSet::new();
+        for finding in self.findings(ward, edition, quorum) {
+            match finding {
+                Some(found) => _ = proposals.insert((Proposal { ballot, ..found }, false)),
+                None => proposals.extend(fresh(ballot, edition).map(|it| (it, true))),
             }
-            proposals.iter().for_each(|(proposal, is_new)| self.propose(ward, proposal, *is_new, ends));
         }
+        proposals.iter().for_each(|(proposal, is_new)| self.propose(ward, proposal, *is_new, ends));
     }
 
     /// What any quorum can make the desk find: a run to finish, or `None` for a free number.
@@ -92,8 +94,13 @@ impl Model {
             if is_decided {
                 next.signed.insert((proposal.after, proposal.until, proposal.value));
             }
-            if ends.insert(next.clone()) && is_decided && is_new {
+            if !ends.insert(next.clone()) || !is_decided {
+                continue;
+            } else if is_new {
                 fresh(proposal.ballot, proposal.until).for_each(|it| self.propose(&next, &it, true, ends));
+            } else if proposal.until < NUMBERS {
+                // The votes may bring testimony on the next number, under the same ballot.
+                self.lead_from(&next, proposal.ballot, proposal.until, ends);
             }
         }
     }

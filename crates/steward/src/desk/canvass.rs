@@ -27,7 +27,7 @@ struct Voter {
 
 impl Voter {
     fn has_agreed(&self) -> bool {
-        matches!(self.vote, Some(Vote::Promised(..) | Vote::Accepted))
+        matches!(self.vote, Some(Vote::Promised(..) | Vote::Accepted | Vote::AcceptedBefore(..)))
     }
 
     fn is_silent(&self) -> bool {
@@ -134,6 +134,15 @@ impl Canvass {
 
     pub fn votes(&self) -> impl Iterator<Item = &Vote> {
         self.voters.values().filter_map(|it| it.vote.as_ref())
+    }
+
+    /// The promises that came with the votes on a run, each of which testifies to the next.
+    pub fn promises_ahead(&self) -> Vec<(RelayId, Vote)> {
+        let promise = |(&seat, voter): (&RelayId, &Voter)| match voter.vote.clone()? {
+            Vote::AcceptedBefore(testimony, reserved) => Some((seat, Vote::Promised(testimony, reserved))),
+            _ => None,
+        };
+        self.voters.iter().filter_map(promise).collect()
     }
 
     /// How many seats have been asked in vain.

@@ -37,6 +37,8 @@ enum Phase {
     Decided {
         proposal: Proposal<Run>,
         is_new: bool,
+        /// What seats have said of the next run, under the same ballot.
+        promises: Vec<(RelayId, Vote)>,
     },
 }
 
@@ -165,14 +167,21 @@ impl Proposer {
                 Phase::Reading => self.weigh_testimony(turn, means) || self.outbid_rivals(turn, means),
                 Phase::Leading => self.propose_next(turn, means),
                 Phase::Proposing { .. } => self.count_votes(turn, means) || self.outbid_rivals(turn, means),
-                Phase::Decided { proposal, is_new } => {
+                Phase::Decided { proposal, is_new, promises } => {
                     if let Some(amendment) = next_of(proposal, turn, means) {
                         self.edition = amendment.number;
                         return Some(amendment);
                     }
                     let last = turn.charter.amendments().last();
-                    let leads = *is_new && !last.is_some_and(|it| reconfigures(&it.change));
-                    self.phase = if leads { Phase::Leading } else { Phase::Unread };
+                    if last.is_some_and(|it| reconfigures(&it.change)) {
+                        self.phase = Phase::Unread;
+                    } else if *is_new {
+                        self.phase = Phase::Leading;
+                    } else if self.edition == proposal.until && promises.len() >= self.quorum() {
+                        self.read_ahead(turn, means, promises.clone());
+                    } else {
+                        self.phase = Phase::Unread;
+                    }
                     true
                 }
             };
@@ -216,6 +225,16 @@ impl Proposer {
         }
         self.phase = Phase::Reading;
         true
+    }
+
+    /// A lost desk may have left a run for each admission. To ask seven seats again after each would take hours of airtime.
+    fn read_ahead(&mut self, turn: &Turn, means: &Means, promises: Vec<(RelayId, Vote)>) {
+        let question = Question::Promise { ballot: self.ballot, edition: self.edition };
+        self.canvass.reword(turn.charter, means.asker, Some(question));
+        for (seat, promise) in promises {
+            self.canvass.hear_vote(seat, means.asker.serials.end, promise);
+        }
+        self.phase = Phase::Reading;
     }
 
     fn weigh_testimony(&mut self, turn: &mut Turn, means: &mut Means) -> bool {
@@ -306,14 +325,16 @@ impl Proposer {
     }
 
     fn count_votes(&mut self, turn: &mut Turn, means: &mut Means) -> bool {
-        let accepted = self.canvass.votes().filter(|it| **it == Vote::Accepted).count();
+        let is_accepted = |it: &&Vote| matches!(it, Vote::Accepted | Vote::AcceptedBefore(..));
+        let accepted = self.canvass.votes().filter(is_accepted).count();
         let Phase::Proposing { proposal, is_new } = &self.phase else { return false };
         if accepted < self.quorum() {
             return false;
         }
         tracing::info!(first = proposal.after + 1, last = proposal.until, accepted, "decided");
-        (self.phase, self.outbid) =
-            (Phase::Decided { proposal: proposal.clone(), is_new: *is_new }, (0, turn.now));
+        let promises = self.canvass.promises_ahead();
+        self.phase = Phase::Decided { proposal: proposal.clone(), is_new: *is_new, promises };
+        self.outbid = (0, turn.now);
         if accepted >= QUORUM {
             self.quorum_min = QUORUM;
         }
