@@ -45,4 +45,4 @@ A hold that counts its member's amendments mends both, and was tried. Its other 
 The tests are `one_thaw_ends_the_hold_of_a_lost_freeze…` and `the_next_desk_does_not_of_itself_end_the_hold…`. The test of the remaking gave way to `a_freeze_that_is_lost_undecided_with_the_desk_outlasts_its_hold`, which is expected to fail.
 `more_than_a_page_of_lost_curbs…` fails with the remaking and without it, so that was not its cause. It passed with the count, probably by chance.
 Nor was it the charging of repeats: it fails without that too. The desk has 59 of 76 amendments after the test's three hours, and all after four. It was traced later, by the desk's edition every two minutes. The lost desk had had nearly every admission decided as a run of its own. The next one reads the seats and proposes again for each run, which took about 3.5 minutes as a rule, with bursts of three or four in two minutes. The 15 curbs, which were one run, took four minutes.
-So 55 lapses take about the test's three hours, and holds have no part in that phase. With [962](962-three-holders-did-not-stop-a-payment.md) the run took 132 minutes, and the test is plain again, but that is another draw and no cure. The cure is for a seat's vote to bring its testimony on the next run.
+So 55 lapses take about the test's three hours, and holds have no part in that phase. That is [966](966-a-round-of-questions-for-each-lost-run.md).

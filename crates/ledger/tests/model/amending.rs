@@ -48,13 +48,23 @@ impl Model {
     /// The desk may hold any part of what was signed.
     fn lead(&self, ward: &Ward, ballot: Ballot, ends: &mut BTreeSet<Ward>) {
         ends.insert(ward.clone());
-        (0..=ward.edition().min(NUMBERS - 1)).for_each(|edition| self.lead_from(ward, ballot, edition, ends));
+        for edition in 0..=ward.edition().min(NUMBERS - 1) {
+            self.lead_from(ward, &ward.seats, ballot, edition, ends);
+        }
     }
 
-    fn lead_from(&self, ward: &Ward, ballot: Ballot, edition: u32, ends: &mut BTreeSet<Ward>) {
+    /// On the testimony of any quorum of these seats and the faulty ones.
+    fn lead_from(
+        &self,
+        ward: &Ward,
+        seats: &[Acceptor<Author>],
+        ballot: Ballot,
+        edition: u32,
+        ends: &mut BTreeSet<Ward>,
+    ) {
         let quorum = self.quorums[ballot.term as usize - 1];
         let mut proposals = BTreeSet::new();
-        for finding in self.findings(ward, edition, quorum) {
+        for finding in self.findings(ward, seats, edition, quorum) {
             match finding {
                 Some(found) => _ = proposals.insert((Proposal { ballot, ..found }, false)),
                 None => proposals.extend(fresh(ballot, edition).map(|it| (it, true))),
@@ -64,9 +74,15 @@ impl Model {
     }
 
     /// What any quorum can make the desk find: a run to finish, or `None` for a free number.
-    fn findings(&self, ward: &Ward, edition: u32, quorum: usize) -> BTreeSet<Option<Proposal<Author>>> {
+    fn findings(
+        &self,
+        ward: &Ward,
+        seats: &[Acceptor<Author>],
+        edition: u32,
+        quorum: usize,
+    ) -> BTreeSet<Option<Proposal<Author>>> {
         let mut findings = BTreeSet::new();
-        let sound = Vec::from_iter(ward.seats.iter().map(|it| it.testify(edition)));
+        let sound = Vec::from_iter(seats.iter().map(|it| it.testify(edition)));
         for lie in ward.lies(edition) {
             for heard in sound.iter().combinations(quorum - self.faulty).unique() {
                 let testimonies = [heard, vec![&lie; self.faulty]].concat();
@@ -100,7 +116,9 @@ impl Model {
                 fresh(proposal.ballot, proposal.until).for_each(|it| self.propose(&next, &it, true, ends));
             } else if proposal.until < NUMBERS {
                 // The votes may bring testimony on the next number, under the same ballot.
-                self.lead_from(&next, proposal.ballot, proposal.until, ends);
+                let mut voters = next.seats.clone();
+                voters.retain(|it| it.accepted.get(&proposal.after) == Some(proposal));
+                self.lead_from(&next, &voters, proposal.ballot, proposal.until, ends);
             }
         }
     }

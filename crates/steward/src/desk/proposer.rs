@@ -228,13 +228,15 @@ impl Proposer {
     }
 
     /// A lost desk may have left a run for each admission. To ask seven seats again after each would take hours of airtime.
-    fn read_ahead(&mut self, turn: &Turn, means: &Means, promises: Vec<(RelayId, Vote)>) {
-        let question = Question::Promise { ballot: self.ballot, edition: self.edition };
-        self.canvass.reword(turn.charter, means.asker, Some(question));
+    /// Only those who have just voted may testify under the same ballot.
+    fn read_ahead(&mut self, turn: &mut Turn, means: &mut Means, promises: Vec<(RelayId, Vote)>) {
+        self.canvass.reword(turn.charter, means.asker, None);
         for (seat, promise) in promises {
             self.canvass.hear_vote(seat, means.asker.serials.end, promise);
         }
-        self.phase = Phase::Reading;
+        if !self.weigh_testimony(turn, means) {
+            self.phase = Phase::Unread;
+        }
     }
 
     fn weigh_testimony(&mut self, turn: &mut Turn, means: &mut Means) -> bool {
