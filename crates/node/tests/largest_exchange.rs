@@ -150,6 +150,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         is_last: true,
         taken: vec![member],
         successor: Some(member),
+        standbys: vec![member],
         queue: Queue::of(3.0),
     };
     let step = Step {
@@ -212,6 +213,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
             tags: vec![tag; 3],
         },
         Message::Delayed { ward, queue: Queue::of(3.0) },
+        Message::Holding { ward, queue: Queue::of(3.0), payers: vec![member] },
+        Message::Copy { order },
         Message::Submit { submission: submission.clone() },
         Message::WantPaper { payer, seq, round: u16::MAX },
         Message::Paper { submission: submission.clone() },

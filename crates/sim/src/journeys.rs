@@ -81,7 +81,7 @@ impl Journeys {
     }
 
     fn note_message(&mut self, now: Time, node: NodeId, charter: &Charter, bytes: &[u8]) {
-        match Message::from_bytes(bytes, charter).ok().and_then(|it| self.broadcasts.hear(it, charter)) {
+        match Message::from_bytes(bytes, charter).ok().map(|it| self.broadcasts.hear(it, charter)) {
             Some(Message::Roll { call }) => {
                 let own = self.households[node.index()].clone();
                 call.taken.into_iter().chain(own).for_each(|payer| self.note_taken(now, node, payer));

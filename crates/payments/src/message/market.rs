@@ -22,6 +22,8 @@ pub struct RollCall {
     pub taken: Vec<MemberId>,
     /// A payer who is to be the clerk from now on.
     pub successor: Option<MemberId>,
+    /// The payers who are to stay and keep a replica of the batch, while any of them is among those taken.
+    pub standbys: Vec<MemberId>,
     /// The ward's queue. In the last call it counts this batch.
     pub queue: Queue,
 }
@@ -33,6 +35,7 @@ impl Wire for RollCall {
         to.flag(self.is_last);
         self.taken.emit(to, charter);
         self.successor.emit(to, charter);
+        self.standbys.emit(to, charter);
         self.queue.emit(to, charter);
     }
 
@@ -40,8 +43,8 @@ impl Wire for RollCall {
         let (ward, [clerk, orders, leaves_in_s], is_last) =
             (Wire::parse(from, charter)?, from.array()?, from.flag()?);
         let (taken, successor) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        let queue = Wire::parse(from, charter)?;
-        Ok(Self { ward, clerk, orders, leaves_in_s, is_last, taken, successor, queue })
+        let (standbys, queue) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        Ok(Self { ward, clerk, orders, leaves_in_s, is_last, taken, successor, standbys, queue })
     }
 }
 

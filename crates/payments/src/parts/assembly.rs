@@ -67,13 +67,14 @@ impl<const N: usize> Assembly<N> {
 pub struct Broadcasts(Assembly<40>);
 
 impl Broadcasts {
-    /// The message itself, unless it is a part of a `Cry`. Then it is that `Cry`, whenever enough parts have come.
-    pub fn hear(&mut self, message: Message, charter: &Charter) -> Option<Message> {
-        let Message::CryPart { load, part } = message else { return Some(message) };
+    /// The message itself, unless it is the part that completes a `Cry`. Then it is that `Cry`.
+    pub fn hear(&mut self, message: Message, charter: &Charter) -> Message {
+        let Message::CryPart { load, part } = &message else { return message };
         let read = |bytes: &[u8]| {
             (name_of(bytes) == part.name)
                 .then(|| Certificate::parse(&mut Reader::new(bytes), charter).ok())?
         };
-        self.0.add(&part, read).map(|certificate| Message::Cry { certificate, load })
+        let whole = self.0.add(part, read).map(|certificate| Message::Cry { certificate, load: *load });
+        whole.unwrap_or(message)
     }
 }

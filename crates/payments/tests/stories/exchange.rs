@@ -868,7 +868,7 @@ impl Exchange {
             }
             let is_named = node == to || to == Address::Nearby && is_relay(node) == is_relay(from);
             let broadcasts = self.broadcasts.entry(node).or_default();
-            let Some(message) = &broadcasts.hear(message.clone(), &self.charter) else { continue };
+            let message = &broadcasts.hear(message.clone(), &self.charter);
             self.with_machine(node, |machine, turn| match machine {
                 Machine::Witness(witness) if is_named => witness.handle_message(turn, from, message),
                 Machine::Witness(witness) => witness.handle_overheard(turn, from, message),

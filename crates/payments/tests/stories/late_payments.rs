@@ -1,6 +1,6 @@
 //! Shoppers who leave a large market before their payments have ended.
 
-use harrow_base::RequestId;
+use harrow_base::{Duration, RequestId};
 use harrow_charter::{Address, MemberId, Urgency};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Released};
@@ -135,10 +135,17 @@ fn a_neighbour_answers_only_so_often_whoever_asks() {
     assert_eq!(exchange.said[since..].iter().filter(is_call).count(), 4);
 }
 
+/// Ann begins a batch. Those who join it have too little airtime to be her standbys.
+fn gather_without_standby(exchange: &mut Exchange) -> Vec<RequestId> {
+    let requests = pay_in_turn(exchange, &[ANN], 6);
+    exchange.reserve = Duration::from_secs(8);
+    requests
+}
+
 #[test]
-fn an_aggregator_who_goes_home_finishes_the_batch_and_one_payee_calls_it_out() {
+fn an_aggregator_with_no_standby_who_goes_home_finishes_the_batch_and_one_payee_calls_it_out() {
     let mut exchange = large_market();
-    let mut requests = pay_in_turn(&mut exchange, &[ANN], 5);
+    let mut requests = gather_without_standby(&mut exchange);
     requests.push(exchange.pay(BEN, CAT, 100));
     exchange.wait_s(5);
     be_at_home(&mut exchange, &[ANN]);
@@ -148,9 +155,10 @@ fn an_aggregator_who_goes_home_finishes_the_batch_and_one_payee_calls_it_out() {
 }
 
 #[test]
-fn an_aggregator_who_finds_that_it_has_left_sends_the_batch_at_once() {
+fn an_aggregator_with_no_standby_who_finds_that_it_has_left_sends_the_batch_at_once() {
     let mut exchange = large_market();
-    pay_in_turn(&mut exchange, &[ANN, BEN], 4);
+    gather_without_standby(&mut exchange);
+    pay_in_turn(&mut exchange, &[BEN], 3);
     be_at_home(&mut exchange, &[ANN]);
     assert_eq!(relayed(&exchange, ANN, 0), Vec::<&Message>::new());
     exchange.with_wallet(ANN, |wallet, turn| wallet.handle_departure(turn));
@@ -163,7 +171,7 @@ fn an_aggregator_who_finds_that_it_has_left_sends_the_batch_at_once() {
 fn an_aggregator_who_goes_home_to_strained_relays_keeps_its_own_order_in_the_batch() {
     let mut exchange = large_market();
     exchange.strain_at_home = 3.0;
-    let mut requests = pay_in_turn(&mut exchange, &[ANN], 5);
+    let mut requests = gather_without_standby(&mut exchange);
     requests.push(exchange.pay(BEN, CAT, 100));
     exchange.wait_s(3);
     be_at_home(&mut exchange, &[ANN]);
@@ -179,7 +187,7 @@ fn a_batch_that_is_taken_home_is_sent_again_as_soon_as_at_the_market() {
     let others = [1, 2].map(|it| MemberId(VENDOR.0 + it));
     others.iter().for_each(|&it| exchange.switch_on(handset(it)));
     trade_for(&mut exchange, 600);
-    pay_in_turn(&mut exchange, &[ANN], 5);
+    gather_without_standby(&mut exchange);
     pay_in_turn(&mut exchange, &[BEN, CAT, DAN, others[0], others[1]], 1);
     be_at_home(&mut exchange, &[ANN]);
     exchange.lose(|_, to, it| to.handset() == handset(ANN).handset() && matches!(it, Message::Seal { .. }));

@@ -165,6 +165,7 @@ fn a_clerk_that_keeps_an_order_and_says_that_it_is_delayed_is_believed_for_an_ho
         is_last: false,
         taken,
         successor: None,
+        standbys: Vec::new(),
         queue: Queue::of(0.0),
     };
     exchange.say(STRANGER, Address::Room(ward), Message::Roll { call });

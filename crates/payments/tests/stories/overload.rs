@@ -1,4 +1,4 @@
-//! A market on a wide band whose line is too long, or is said to be. Payments are held on their handsets.
+//! A market whose line is too long, or is said to be. Payments are held on their handsets, but for shoppers' on a wide band.
 
 use harrow_base::RequestId;
 use harrow_charter::MemberId;
@@ -13,10 +13,10 @@ use crate::narrow_band::{count, keep_line};
 /// At this scarcity batches leave 21 s apart.
 const SCARCE: f32 = 1.45;
 
-/// They pay behind the longest line that can be told of, and nobody says a word for ten minutes.
+/// They pay behind the longest line that can be told of, on one channel, and nobody says a word for ten minutes.
 fn held(payers: &[MemberId]) -> (Exchange, Vec<RequestId>) {
     let mut exchange = Exchange::new();
-    exchange.market = Some(SCARCE);
+    (exchange.charter.band.channels, exchange.market) = (1, Some(SCARCE));
     announce(&mut exchange, VENDOR, 8);
     keep_line(&mut exchange, Queue::GAPS_MAX, 1);
     exchange.said.clear();
@@ -27,7 +27,7 @@ fn held(payers: &[MemberId]) -> (Exchange, Vec<RequestId>) {
 }
 
 #[test]
-fn a_long_line_holds_payments_on_a_wide_band_and_all_are_paid_once_in_the_end() {
+fn a_long_line_holds_payments_and_all_are_paid_once_in_the_end() {
     let (mut exchange, requests) = held(&[ANN, BEN, ANN, CAT, DAN]);
     let waits: Vec<_> = exchange.payments(ANN).iter().map(|payment| payment.waiting).collect();
     assert_eq!(waits, [Some(Waiting::Market), Some(Waiting::InLine)]);
@@ -35,6 +35,22 @@ fn a_long_line_holds_payments_on_a_wide_band_and_all_are_paid_once_in_the_end() 
     assert!(are_completed(&exchange, &requests));
     exchange.settle();
     assert_eq!(exchange.balance(VENDOR), 500);
+}
+
+#[test]
+fn on_a_wide_band_a_long_line_holds_a_payment_from_takings_and_a_shoppers_is_signed_at_once() {
+    let mut exchange = Exchange::new();
+    exchange.pay(BEN, CAT, LIMIT);
+    exchange.settle();
+    exchange.market = Some(SCARCE);
+    announce(&mut exchange, VENDOR, 8);
+    keep_line(&mut exchange, Queue::GAPS_MAX, 1);
+    let requests = [exchange.pay(ANN, VENDOR, 100), exchange.pay(CAT, VENDOR, LIMIT + 100)];
+    keep_line(&mut exchange, Queue::GAPS_MAX, 2);
+    assert_eq!([ANN, CAT].map(|payer| exchange.payments(payer)[0].is_unsigned), [false, true]);
+    assert_eq!(exchange.payments(CAT)[0].waiting, Some(Waiting::Market));
+    exchange.wait_s(2400);
+    assert!(are_completed(&exchange, &requests));
 }
 
 #[test]
@@ -55,7 +71,7 @@ fn a_held_payment_outlives_a_restart_and_its_backup_does_not_pay_it_again() {
 #[test]
 fn a_release_does_not_wait_behind_an_earlier_payment_that_would_be_held_for_hours() {
     let mut exchange = Exchange::with_market(150);
-    exchange.market = Some(SCARCE);
+    (exchange.charter.band.channels, exchange.market) = (1, Some(SCARCE));
     announce(&mut exchange, VENDOR, 8);
     keep_line(&mut exchange, Queue::GAPS_MAX, 1);
     let requests = pay_in_turn(&mut exchange, &[ANN, ANN], 1);

@@ -8,10 +8,12 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 use rand::Rng;
 
+use super::checks::Checks;
 use crate::message::{Message, Queue, RollCall};
 use crate::papers::{SignedOrder, Stamp, Submission, Wire};
-use crate::parameters::pacing::Band;
+use crate::parameters::pacing::{Band, INTERVAL_MAX};
 use crate::parameters::rooms::*;
+use crate::parameters::standbys::{EARLIER_MAX, STANDBYS};
 use crate::parts::capacity;
 use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
@@ -38,6 +40,13 @@ pub struct Close {
     pub successor: Option<MemberId>,
 }
 
+/// Orders that are ready to go to the ward.
+pub struct Gathered {
+    pub orders: Vec<SignedOrder>,
+    /// Whether another handset will send them if this one falls silent.
+    pub has_standby: bool,
+}
+
 pub struct Desk {
     ward: WardId,
     /// Picked by chance, to break a tie between two aggregators.
@@ -47,7 +56,11 @@ pub struct Desk {
     opened_at: Time,
     called_at: Time,
     call_at: Option<Time>,
-    checks: u32,
+    checks: Checks,
+    /// The payers who keep a replica, and whether they are yet to hear the orders that came before them.
+    standbys: Vec<MemberId>,
+    is_replica_owed: bool,
+    wants_standbys: bool,
     /// The payers who have offered lately, and in how many more calls to name each.
     taken: BTreeMap<MemberId, u8>,
 }
@@ -70,7 +83,10 @@ impl Desk {
             opened_at: now,
             called_at: now,
             call_at: None,
-            checks: 0,
+            checks: Checks::new(now),
+            standbys: Vec::new(),
+            is_replica_owed: false,
+            wants_standbys: bustle.is_at_market(turn) && !turn.is_narrow(),
             taken,
         };
         desk.call_roll(turn, bustle, None);
@@ -91,15 +107,36 @@ impl Desk {
     }
 
     /// The household's own order always has a place.
-    pub fn add_own(&mut self, turn: &Turn, order: SignedOrder) {
+    pub fn add_own(&mut self, turn: &mut Turn, order: SignedOrder) {
         if !self.has_room(turn, order) {
             self.plan.leaves_at = turn.now;
         }
         self.orders.retain(|held| held.order.payer != order.order.payer);
         self.orders.push(order);
+        if self.has_standby() {
+            self.copy_to_standbys(turn, order);
+        }
     }
 
-    /// A payer who `may_succeed` can be named the next aggregator.
+    /// As an offer it would wait for its turn in a crush, and hold up the roll calls behind it.
+    fn copy_to_standbys(&self, turn: &mut Turn, order: SignedOrder) {
+        turn.send(Address::Room(self.ward), Urgency::Payment, &Message::Copy { order });
+    }
+
+    pub fn has_standby(&self) -> bool {
+        !self.standbys.is_empty()
+    }
+
+    /// Batches that queue for dry relays would each cost those a round of votes, so this one takes the orders of all that would
+    /// follow it. It says so a little at a time, since a roll call looks only so far ahead.
+    pub fn stay_behind_queue(&mut self, turn: &Turn, bustle: &Bustle) {
+        if self.has_standby() && bustle.lane(self.ward).shortfall(turn.now) > 0.0 {
+            let wait = bustle.queue_wait(turn, self.ward).saturating_sub(FOLLOW_QUEUE_MAX);
+            self.plan.leaves_at = self.plan.leaves_at.max(turn.now + wait.min(INTERVAL_MAX));
+        }
+    }
+
+    /// A payer who `may_succeed` can be named a standby, or the next aggregator.
     pub fn hear_offer(&mut self, turn: &mut Turn, offer: SignedOrder, may_succeed: bool) -> Option<Close> {
         let payer = offer.order.payer;
         if turn.charter.member(payer).ward != self.ward || !offer.signature.is_point() {
@@ -113,7 +150,7 @@ impl Desk {
         let is_last = !has_room || is_busy && self.plan.leaves_at < turn.now + last_call;
         match self.orders.iter().position(|held| held.order.payer == payer) {
             Some(place) if self.orders[place] == offer => {}
-            Some(place) if has_room && self.may_replace(turn, self.orders[place], &offer) => {
+            Some(place) if has_room && self.checks.may_replace(turn, &self.orders[place], &offer) => {
                 self.orders[place] = offer
             }
             Some(_) => return (!has_room && may_succeed).then_some(Close { successor: None }),
@@ -123,6 +160,14 @@ impl Desk {
         }
         if is_busy {
             self.plan.leaves_at = self.plan.leaves_at.max(self.opened_at + self.plan.interval);
+        }
+        if may_succeed
+            && self.wants_standbys
+            && self.standbys.len() < STANDBYS
+            && !self.standbys.contains(&payer)
+        {
+            self.standbys.push(payer);
+            self.is_replica_owed = true;
         }
         self.taken.insert(payer, NAMINGS);
         let at = turn.now.max(self.called_at + Band::of(turn).call_gap);
@@ -139,15 +184,16 @@ impl Desk {
         yields
     }
 
-    pub fn close(mut self, turn: &mut Turn, bustle: &Bustle, close: Close) -> Vec<SignedOrder> {
+    pub fn close(mut self, turn: &mut Turn, bustle: &Bustle, close: Close) -> Gathered {
         self.plan.leaves_at = turn.now;
         self.call_roll(turn, bustle, Some(close));
-        self.orders
+        Gathered { has_standby: self.has_standby(), orders: self.orders }
     }
 
     fn call_roll(&mut self, turn: &mut Turn, bustle: &Bustle, close: Option<Close>) {
         let is_last = close.is_some();
         let own_gaps = if is_last { gaps_for(self.orders.len()) } else { 0.0 };
+        let names_standby = self.standbys.iter().any(|it| self.taken.contains_key(it));
         let call = RollCall {
             ward: self.ward,
             clerk: self.name,
@@ -156,27 +202,24 @@ impl Desk {
             is_last,
             taken: self.taken.keys().copied().collect(),
             successor: close.and_then(|it| it.successor),
+            standbys: if names_standby { self.standbys.clone() } else { Vec::new() },
             queue: Queue::of(bustle.queue(turn, self.ward).gaps() + own_gaps),
         };
         // Whoever misses the last goes on to be in two batches, so it is said twice.
         for _ in 0..=usize::from(is_last) {
             turn.send(Address::Room(self.ward), Urgency::Payment, &Message::Roll { call: call.clone() });
         }
+        if core::mem::take(&mut self.is_replica_owed) {
+            let earlier = self.orders.iter().take_while(|it| Some(&it.order.payer) != self.standbys.last());
+            for &order in earlier.take(EARLIER_MAX) {
+                self.copy_to_standbys(turn, order);
+            }
+        }
         self.taken.retain(|_, namings| {
             *namings -= 1;
             *namings > 0
         });
         (self.called_at, self.call_at) = (turn.now, None);
-    }
-
-    /// Signatures are not checked as a rule, but a forged offer must not be able to push out a true one.
-    fn may_replace(&mut self, turn: &Turn, held: SignedOrder, offer: &SignedOrder) -> bool {
-        let reach = |signed: &SignedOrder| (signed.order.seq, signed.last().seq);
-        if reach(offer) <= reach(&held) || CHECK_GAP * self.checks > turn.now.since(self.opened_at) {
-            return false;
-        }
-        self.checks += 1;
-        turn.verifier.verify(&[offer.claim(turn.charter)], &offer.signature)
     }
 
     /// It begins another frame only if, at its rate so far, it will use that well, and it has the airtime.

@@ -10,7 +10,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 use rand::Rng;
 
-use super::desk::{Close, Desk, Plan};
+use super::desk::{Close, Desk, Gathered, Plan};
 use crate::message::{Message, RollCall};
 use crate::papers::SignedOrder;
 use crate::parameters::pacing::{Band, INTERVAL_MAX};
@@ -86,6 +86,17 @@ impl Room {
         self.put(turn, order, false);
     }
 
+    /// With chains whose payers have gone home.
+    pub fn enter_for_others(&mut self, turn: &mut Turn, mut orders: Vec<SignedOrder>, leaves_at: Time) {
+        orders.retain(|it| !self.holds(it.order.payer));
+        if let Duty::Clerk(desk) = &mut self.duty {
+            orders.into_iter().for_each(|order| desk.add_own(turn, order));
+        } else if let Some(last) = orders.pop() {
+            self.tray.extend(orders);
+            self.enter(turn, last, leaves_at, false);
+        }
+    }
+
     /// Puts a longer chain in the place of its beginning, on this handset or with the aggregator who has taken it.
     pub fn lengthen(&mut self, turn: &mut Turn, order: SignedOrder) {
         self.put(turn, order, !self.holds(order.order.payer));
@@ -103,6 +114,15 @@ impl Room {
         }
     }
 
+    /// Gives up the open batch if a standby has it, and returns its orders.
+    pub fn leave_to_standby(&mut self) -> Vec<SignedOrder> {
+        match replace(&mut self.duty, Duty::Away) {
+            Duty::Clerk(desk) if desk.has_standby() => return desk.orders,
+            duty => self.duty = duty,
+        }
+        Vec::new()
+    }
+
     pub fn close_early(&mut self, now: Time) {
         if let Duty::Clerk(desk) = &mut self.duty { &mut desk.plan } else { &mut self.plan }.leaves_at = now;
     }
@@ -118,7 +138,7 @@ impl Room {
     }
 
     /// Returns the orders that are ready to go to the ward.
-    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) -> Option<Vec<SignedOrder>> {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) -> Option<Gathered> {
         self.due().filter(|&due| due <= turn.now)?;
         match &mut self.duty {
             Duty::Away => {}
@@ -132,7 +152,7 @@ impl Room {
             }
             Duty::Offering(offers) if offers.made >= OFFERS_MAX + offers.rivals.min(CRUSH_OFFERS_MAX) => {
                 (self.duty, self.addenda) = (Duty::Away, Vec::new());
-                return Some(take(&mut self.tray));
+                return Some(Gathered { orders: take(&mut self.tray), has_standby: false });
             }
             &mut Duty::Offering(offers) if self.tray.is_empty() || !offers.is_room_empty(turn) => {
                 self.offer(turn, offers)
@@ -176,12 +196,7 @@ impl Room {
     }
 
     /// Returns the batch, if this offer closes it. An addendum closes none.
-    pub fn hear_offer(
-        &mut self,
-        turn: &mut Turn,
-        message: &Message,
-        bustle: &Bustle,
-    ) -> Option<Vec<SignedOrder>> {
+    pub fn hear_offer(&mut self, turn: &mut Turn, message: &Message, bustle: &Bustle) -> Option<Gathered> {
         let &Message::Offer { order, is_reluctant, is_addendum } = message else { return None };
         let is_stray = is_addendum && !self.holds(order.order.payer);
         match &mut self.duty {
@@ -190,6 +205,7 @@ impl Room {
                 None
             }
             Duty::Clerk(desk) if !is_stray => {
+                desk.stay_behind_queue(turn, bustle);
                 let close = desk.hear_offer(turn, order, !is_reluctant && !is_addendum)?;
                 self.close(turn, bustle, close)
             }
@@ -232,7 +248,7 @@ impl Room {
         self.duty = Duty::Clerk(Desk::open(turn, self.ward, take(&mut self.tray), plan, bustle));
     }
 
-    fn close(&mut self, turn: &mut Turn, bustle: &Bustle, close: Close) -> Option<Vec<SignedOrder>> {
+    fn close(&mut self, turn: &mut Turn, bustle: &Bustle, close: Close) -> Option<Gathered> {
         let Duty::Clerk(desk) = replace(&mut self.duty, Duty::Away) else { return None };
         Some(desk.close(turn, bustle, close))
     }
