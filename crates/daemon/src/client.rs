@@ -137,6 +137,11 @@ impl Visit {
         self.upload(path, serde_json::to_vec(form).expect("a form is plain data")).await
     }
 
+    /// Whether a lost answer to a POST to this path is said to be cured by the key. Any other request is safe to repeat as it is.
+    pub fn is_done_once_by_key(path: &str) -> bool {
+        is_recorded(path)
+    }
+
     pub async fn download(&self, path: &str) -> Result<Bytes, ClientError> {
         self.call(Method::GET, path, Vec::new()).await
     }

@@ -13,6 +13,9 @@ use crate::output;
 
 const LOCK_WAIT: std::time::Duration = std::time::Duration::from_secs(5);
 
+/// The cure for a lost answer, where the request itself names what it does.
+pub const AGAIN: &str = "give the same command again, which cannot do it twice";
+
 /// The status of a refusal for want of a PIN.
 const LOCKED: u16 = 423;
 
@@ -67,20 +70,9 @@ impl Request {
         form: &impl Serialize,
         words: impl Fn(&T) -> String,
     ) -> Result<()> {
-        let mut may_be_taken = false;
-        let mut work = async |visit: &Visit| {
-            may_be_taken = true;
-            let made = visit.post(path, form).await;
-            may_be_taken = !matches!(made, Err(ClientError::Refused { status: 400..500, .. }));
-            Ok(made?)
-        };
-        match self.handset.visit(async |visit: &Visit| unless_interrupted(work(visit)).await).await {
-            Err(error) if may_be_taken => Err(anyhow!(
-                "{error}. It may be done all the same: try again with --id {}, which cannot do it twice",
-                self.id()
-            )),
-            made => self.handset.report(&made?, words),
-        }
+        let cure = format!("try again with --id {}, which cannot do it twice", self.id());
+        self.handset
+            .report(&self.handset.change(&cure, async |visit| visit.post(path, form).await).await?, words)
     }
 }
 
@@ -129,6 +121,25 @@ impl Handset {
         done.map_err(|error| self.explain(error.into()))
     }
 
+    /// The same for a request that may move money. Unless the handset has turned it down, an error says so, with the `cure`.
+    pub async fn change<T>(
+        &self,
+        cure: &str,
+        work: impl AsyncFnOnce(&Visit) -> Result<T, ClientError>,
+    ) -> Result<T> {
+        let mut may_be_taken = false;
+        let work = async |visit: &Visit| {
+            may_be_taken = true;
+            let made = work(visit).await;
+            may_be_taken = !matches!(made, Err(ClientError::Refused { status: 400..500, .. }));
+            Ok(made?)
+        };
+        match self.visit(async |visit: &Visit| unless_interrupted(work(visit)).await).await {
+            Err(error) if may_be_taken => Err(anyhow!("{error}. It may be done all the same: {cure}")),
+            made => made,
+        }
+    }
+
     /// Adds the option that cures a refusal, which the API cannot know of.
     pub fn explain(&self, error: anyhow::Error) -> anyhow::Error {
         match error.downcast_ref() {
@@ -156,7 +167,13 @@ impl Handset {
         form: &impl Serialize,
         words: impl Fn(&T) -> String,
     ) -> Result<()> {
-        self.report(&self.visit(async |visit| visit.post(path, form).await).await?, words)
+        let post = async |visit: &Visit| visit.post(path, form).await;
+        let made = if Visit::is_done_once_by_key(path) {
+            self.visit(post).await
+        } else {
+            self.change(AGAIN, post).await
+        };
+        self.report(&made?, words)
     }
 
     pub async fn list<T: Serialize + DeserializeOwned>(

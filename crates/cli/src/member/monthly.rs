@@ -7,9 +7,9 @@ use harrow_daemon::api::bills::{Bill, Bills};
 use harrow_daemon::api::forms::NewSale;
 use harrow_daemon::api::pay_sheet::{Line, PaySheet};
 use harrow_daemon::api::standing::{NewOrder, Order};
-use harrow_daemon::{FileError, money};
+use harrow_daemon::{FileError, Visit, money};
 
-use super::handset::{Handset, Request, lines, with_query};
+use super::handset::{AGAIN, Handset, Request, lines, with_query};
 use super::paying::{payment, state};
 use super::selling::sale;
 
@@ -108,7 +108,9 @@ pub async fn run(command: Command) -> Result<()> {
                     ("again", Some(again.to_string())),
                 ],
             );
-            let sheet: PaySheet = handset.visit(async |visit| visit.upload(&path, bytes).await).await?;
+            let upload = async |visit: &Visit| visit.upload(&path, bytes).await;
+            let sheet: PaySheet =
+                if accept { handset.change(AGAIN, upload).await } else { handset.visit(upload).await }?;
             handset.report(&sheet, |it| pay_sheet(it, accept))?;
             ensure!(sheet.faults.is_empty(), "nobody can be paid until that is mended");
             Ok(())

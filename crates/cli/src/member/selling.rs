@@ -128,6 +128,8 @@ pub async fn run(command: Command) -> Result<()> {
                 let today: Till = visit.get("/v1/till?limit=0").await?;
                 let day =
                     day.or(today.days.last().map(|open| open.id)).context("the till has no open day")?;
+                // A repeat would name another day under the same key, so only the day makes it safe.
+                let visit = Visit { key: None, ..visit.clone() };
                 let ended = async { Ok(visit.post(&format!("/v1/till/end-day?day={day}"), &()).await?) };
                 unless_interrupted(ended).await.map_err(|error| match error.downcast_ref() {
                     Some(ClientError::Refused { status: 400..500, .. }) => error,

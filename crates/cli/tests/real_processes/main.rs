@@ -9,6 +9,7 @@ mod founding;
 #[path = "../../../sim/tests/steward/idle.rs"]
 mod idle;
 mod link_test;
+mod lost_answers;
 mod lost_handset;
 mod old_terms;
 mod openings;

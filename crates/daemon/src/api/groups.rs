@@ -16,7 +16,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::forms::Outgoing;
-use super::texts::write_for_client;
+use super::texts::{check_for_client, write_for_client};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 
@@ -123,7 +123,7 @@ async fn list(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
     Ok(Json(all))
 }
 
-/// Answers with the group's id. The copies reach the disk together.
+/// Answers with the group's id. The copies reach the disk together, and none is written unless all can be.
 async fn write(caller: Caller, form: Result<Json<NewGroupText>, JsonRejection>) -> Reply<u64> {
     let Json(NewGroupText { id, sender, name, members, body, start }) = form?;
     let sender = caller.own_at_home("sender", sender.as_deref())?;
@@ -144,7 +144,8 @@ async fn write(caller: Caller, form: Result<Json<NewGroupText>, JsonRejection>) 
         }
         Some(_) => {}
     }
-    let ask = move |turn: Turn<Handset>| {
+    let ask = move |mut turn: Turn<Handset>| {
+        copies.iter().try_for_each(|(id, text)| check_for_client(&mut turn, *id, text, start))?;
         copies.into_iter().try_for_each(|(id, text)| {
             write_for_client(Turn { node: &mut *turn.node, ..turn }, id, text, start).map(drop)
         })

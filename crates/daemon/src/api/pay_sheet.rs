@@ -20,7 +20,7 @@ use harrow_charter::{Amount, MemberId, Tenancy};
 use harrow_ledger::papers::Order;
 use harrow_ledger::wallet::standing::derived_id;
 use harrow_member::account::Funds;
-use harrow_node::{Handset, NOTE_BYTES_MAX, Novelty, PaidFor, Purchase, Terms};
+use harrow_node::{Handset, NOTE_BYTES_MAX, Novelty, PaidFor, PayError, Purchase, Terms};
 use harrow_sheet::members::NAMES;
 use harrow_sheet::{AMOUNT, Column, Import, Row, Sheet};
 use schemars::JsonSchema;
@@ -117,9 +117,7 @@ async fn pay(
             let made = BTreeSet::from_iter(payments_of(turn.node, payer).iter().map(|it| it.request));
             for Entry { id, purchase, .. } in entries.into_iter().filter(|it| !made.contains(&it.id)) {
                 let made = turn.node.pay_as(turn.now, id, purchase, Terms::MayBeOld, Novelty::MayHaveChanged);
-                made.map_err(|error| {
-                    Problem::invalid(format!("{error}. Give the sheet again later, for the rest"))
-                })?;
+                made.context("a line that had passed the preview was refused")?;
             }
         }
         Ok(Json(sheet))
@@ -238,6 +236,9 @@ fn preview(
             show(total),
             show(room)
         ));
+    }
+    if entries.iter().filter(|it| !payments.contains_key(&it.id)).count() > turn.node.room_in_line(payer) {
+        faults.push(PayError::TooManyPending.to_string());
     }
     faults.extend(retired_key(turn, payer).map(|it| it.to_string()));
     PaySheet { lines, count, total, room, unused, notes, faults }

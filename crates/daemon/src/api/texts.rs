@@ -67,16 +67,30 @@ async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>
     Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
 }
 
+/// Refuses whatever [`write_for_client`] would, but for the body, and writes nothing.
+pub(super) fn check_for_client(
+    turn: &mut Turn<Handset>,
+    id: RequestId,
+    text: &Text,
+    start: Option<u64>,
+) -> Result<(), Problem> {
+    match turn.node.written(id, text) {
+        Some(_) => Ok(()),
+        None if start.is_some_and(|start| start != turn.start) => {
+            Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()))
+        }
+        None => check_new(turn, id, text),
+    }
+}
+
 /// `start` is the one that the client had at its first try.
 pub(super) fn write_for_client(
-    turn: Turn<Handset>,
+    mut turn: Turn<Handset>,
     id: RequestId,
     text: Text,
     start: Option<u64>,
 ) -> Result<OutboxEntry, Problem> {
-    if start.is_some_and(|start| start != turn.start) && turn.node.written(id, &text).is_none() {
-        return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
-    }
+    check_for_client(&mut turn, id, &text, start)?;
     let (now, is_radio_answering) = (turn.now, turn.is_radio_answering);
     let novelty = if start.is_some() { Novelty::New } else { Novelty::MayBeRepeat };
     let entry = key_in_text(turn, id, text, |node, text| node.write(now, id, text, novelty))?;
@@ -104,16 +118,7 @@ pub(super) fn as_shown(entry: OutboxEntry, is_radio_answering: bool) -> OutboxEn
     OutboxEntry { on_its_way: entry.on_its_way && is_radio_answering, ..entry }
 }
 
-pub(super) fn key_in_text(
-    turn: Turn<Handset>,
-    id: RequestId,
-    text: Text,
-    write: impl FnOnce(&mut Handset, Text) -> Result<(), RequestError>,
-) -> Result<OutboxEntry, Problem> {
-    // A repeat is answered as it stands, whatever would now stop a new text.
-    if let Some(entry) = turn.node.written(id, &text) {
-        return Ok(entry);
-    }
+fn check_new(turn: &mut Turn<Handset>, id: RequestId, text: &Text) -> Result<(), Problem> {
     let charter = turn.node.charter();
     if charter.has_left(text.recipient) {
         let name = charter.member(text.recipient).name.to_owned();
@@ -123,6 +128,20 @@ pub(super) fn key_in_text(
         )));
     }
     super::tenure::check_holds(turn.node, text.sender)?;
+    if turn.node.post().is_some_and(|post| post.has_request(id)) { Err(taken(id)) } else { Ok(()) }
+}
+
+pub(super) fn key_in_text(
+    mut turn: Turn<Handset>,
+    id: RequestId,
+    text: Text,
+    write: impl FnOnce(&mut Handset, Text) -> Result<(), RequestError>,
+) -> Result<OutboxEntry, Problem> {
+    // A repeat is answered as it stands, whatever would now stop a new text.
+    if let Some(entry) = turn.node.written(id, &text) {
+        return Ok(entry);
+    }
+    check_new(&mut turn, id, &text)?;
     write(turn.node, text.clone()).map_err(|error| {
         let field = if error == TextError::StoodDown.into() { "sender" } else { "body" };
         Problem::invalid(format!("{field}: {error}"))

@@ -2,6 +2,7 @@
 
 mod added_backups;
 mod audits;
+mod bills;
 mod browser;
 mod charters;
 mod dates;
@@ -17,6 +18,7 @@ mod old_requests;
 mod openapi;
 mod openings;
 mod recovery;
+mod refusals;
 mod relays;
 mod releases;
 mod repairs;

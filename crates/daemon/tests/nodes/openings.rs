@@ -20,7 +20,7 @@ const LISTED: [(&str, i64); 4] = [(PAT, -8000), ("Lê Hùng", 3000), ("Mary-Ann 
 
 pub struct Desk {
     pub client: Client,
-    home: String,
+    pub home: String,
     valley: TempDir,
 }
 

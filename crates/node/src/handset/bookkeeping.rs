@@ -44,6 +44,10 @@ impl Handset {
         self.wallet.note_backup();
     }
 
+    pub fn room_in_line(&self, member: MemberId) -> usize {
+        self.wallet.room_in_line(member)
+    }
+
     pub fn has_lost_past(&self, member: MemberId) -> bool {
         self.wallet.has_lost_past(member)
     }

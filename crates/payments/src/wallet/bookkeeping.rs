@@ -25,6 +25,11 @@ impl Wallet {
         self.purse_of_mut(member).map(|purse| purse.day_book(turn))
     }
 
+    /// How many more of the member's payments can be keyed in before some have ended.
+    pub fn room_in_line(&self, member: MemberId) -> usize {
+        self.purse_of(member).map_or(0, Purse::room_in_line)
+    }
+
     pub fn end_day(&mut self, turn: &mut Turn, member: MemberId) {
         self.purse_of_mut(member).into_iter().for_each(|purse| purse.end_day(turn));
         self.sign_owed_voids(turn);

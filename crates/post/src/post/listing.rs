@@ -3,7 +3,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
+use harrow_base::{RequestId, Time};
 use harrow_charter::{HandsetId, MemberId};
 
 use super::Post;
@@ -38,6 +38,11 @@ impl Post {
     /// The last so many of those, one at a time.
     pub fn last_received(&self, count: usize) -> impl Iterator<Item = InboxEntry> {
         self.inbox.last(count)
+    }
+
+    /// Whether any text was written under this id, even one that has been deleted.
+    pub fn has_request(&self, request: RequestId) -> bool {
+        self.requests.contains_key(&request)
     }
 
     /// Those of the inbox that are marked.

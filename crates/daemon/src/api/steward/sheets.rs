@@ -8,9 +8,11 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::Query;
 use axum::extract::rejection::{BytesRejection, QueryRejection};
+use axum::http::StatusCode;
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Amount, Charter, MemberId};
+use harrow_node::Handset;
 use harrow_sheet::members::{APPLICATION, LIMIT, NAMES, VILLAGE};
 use harrow_sheet::{Import, Row, Sheet};
 use harrow_steward::desk::Task;
@@ -19,8 +21,9 @@ use serde::Deserialize;
 
 use super::admitting::Register;
 use super::forms::Admission;
-use super::{Steward, check_present, slip};
+use super::{Steward, check_present, problem, slip};
 use crate::api::{Problem, Reply};
+use crate::driver::Turn;
 use crate::money::show;
 use crate::names::{Names, letters, spelling};
 
@@ -32,22 +35,30 @@ pub(super) struct Choice {
     accept: bool,
 }
 
-/// Says what the sheet would do, and does it if that is accepted. What is done already is passed over, so an import that
-/// was cut short can be repeated.
+/// Says what the sheet would do, and does it if that is accepted. What is done already is passed over, so it can be repeated.
 pub(super) async fn import(
     steward: Steward,
     choice: Result<Query<Choice>, QueryRejection>,
     file: Result<Bytes, BytesRejection>,
 ) -> Reply<Import> {
     let (file, (_guard, charter)) = (file?, steward.naming().await?);
-    let register = Register::read(&steward.0.folder, &charter)?;
+    let (register, edition) = (Register::read(&steward.0.folder, &charter)?, charter.edition());
     let planned = tokio::task::spawn_blocking(move || plan(&file, charter, register));
     let (import, changes) = planned.await.map_err(anyhow::Error::from)?.map_err(Problem::unfit)?;
     if choice?.accept {
         import.check().map_err(Problem::unfit)?;
-        for change in changes {
-            steward.ask(Some(Task::Amend(change)), |_, _, _| ()).await?;
-        }
+        // In one turn, so that all of it reaches the disk or none does.
+        let amend = move |turn: Turn<Handset>| {
+            if turn.node.draft_charter().edition() != edition {
+                let sentence = "another change was made while the sheet was being read: import it again";
+                return Err(Problem(StatusCode::CONFLICT, sentence.into()));
+            }
+            changes
+                .into_iter()
+                .try_for_each(|it| turn.node.handle_task(turn.now, Task::Amend(it)))
+                .map_err(problem)
+        };
+        steward.0.handle.ask(amend).await??;
     }
     Ok(Json(import))
 }
