@@ -129,6 +129,8 @@ test("a bill outlasts a sale, asks for what is left, and goes once it is paid or
 test("dues are announced and set up in two taps, and the desk lists who owes", async ({ valley }) => {
   await pays(valley, "Hugo", "Sam", "2");
   await pays(valley, "Edith", "Sam", "0.50");
+  const { seq } = await read(valley, "Edith", "pay", "Sam", "24", "--wait");
+  await expect.poll(() => read(valley, "Sam", "refund", "Edith", seq)).toMatchObject({ state: "completed" });
   await valley.cli("Sam", ["steward", "audit"]);
   const sam = await valley.open("Sam", "dues", "/site/steward/");
   await sam.getByLabel("Paid to").fill("Sam");

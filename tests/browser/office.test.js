@@ -43,7 +43,7 @@ test("a treasurer corrects a name, and exports the members and a kept audit", as
   await press(desk, "Begin an audit");
   await expect(desk.getByRole("list", { name: "Kept audits" }).getByRole("listitem")).toHaveCount(1);
   await inspect(desk, "steward-audits");
-  expect((await saved(desk, "Save")).text).toContain("members:Brunó Weiss");
+  expect((await saved(desk, "Save")).text).toMatch(/^account members:Bruno \d+ {2}; now Brunó Weiss$/m);
   const { text } = await saved(desk, "Save the members as a sheet");
   expect(text).toMatch(/^"Brunó Weiss","[^"]+",[\d.]+,2\.00,"\d{4}-[^"]+","\d{4}-[^"]+","member"$/m);
   expect(text).toMatch(/^"Edith","[^"]+",[\d.]+,0\.00,"\d{4}-[^"]+","","member"$/m);

@@ -37,6 +37,15 @@ pub fn write(folder: &Folder, list: &[Expected]) -> Result<()> {
     write_durably(&folder.path().join(FILE), &serde_json::to_vec_pretty(list)?)
 }
 
+/// The members who were on that list: by any name that they have had, or by its balance. Anyone may fill a listed person's vacancy.
+pub fn listed_members(folder: &Folder, charter: &Charter) -> Result<BTreeSet<MemberId>> {
+    let names =
+        read(folder)?.into_iter().map(|it| it.name).chain(charter.listed.iter().map(|(_, it)| it.name));
+    let names = BTreeSet::from_iter(names.map(|name| spelling(&name)));
+    let named = charter.names().filter(|(_, name)| names.contains(&spelling(name))).map(|(member, _)| member);
+    Ok(named.chain(charter.listed_balances().map(|(member, _)| member)).collect())
+}
+
 /// The one place that says whether a newcomer is someone who was listed.
 pub struct Awaited {
     /// By the [`spelling`] of the name. The founding lists no two who have the same.

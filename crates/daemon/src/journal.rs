@@ -1,9 +1,10 @@
 //! The exchange's books as a journal for hledger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 use harrow_base::Time;
+use harrow_charter::stewardship::Change;
 use harrow_charter::{Charter, MemberId};
 use harrow_steward::desk::{Audit, Books, Transaction};
 use jiff::civil::Date;
@@ -55,25 +56,43 @@ pub fn journal(
     if !audit.is_complete && to.is_none() {
         line("; INCOMPLETE: too few witnesses agreed, so payments may be missing and balances wrong".into());
     }
+    for (began, booked) in gaps_among(books, dates, &almanac) {
+        line(format!(
+            "; INCOMPLETE: no audit saw some payments from {began} on. Their totals are booked on {booked}"
+        ));
+    }
     line(format!("\ncommodity 1000.00 {unit}\n"));
-    let mut members = BTreeSet::from_iter(audit.balances.keys().copied());
+    let (names, is_asserted) = (first_names(charter), is_whole && audit.is_complete);
+    let account =
+        |member| account(member, names.get(&member).map_or(charter.member(member).name, String::as_str));
+    let mut members = BTreeSet::from_iter(audit.balances.keys().copied().filter(|_| is_whole));
     for (_, transaction) in &listed {
         match transaction {
             Transaction::Payment(it) => members.extend([it.payer, it.payee]),
-            Transaction::Opening(sums) | Transaction::Totals(sums) | Transaction::Closure(sums) => {
-                members.extend(sums.keys())
-            }
+            Transaction::Opening(sums)
+            | Transaction::Totals(sums)
+            | Transaction::Closure(sums)
+            | Transaction::Correction(sums) => members.extend(sums.keys()),
         }
     }
-    members.into_iter().for_each(|member| line(format!("account {}", account(member, charter))));
+    for member in members {
+        // Only a file that will be replaced may say what can change.
+        let name = Some(charter.account_name(member))
+            .filter(|it| to.is_none() && names.get(&member).is_some_and(|first| first != it));
+        line(format!(
+            "account {}{}",
+            account(member),
+            name.map(|it| format!("  ; now {}", plain(&it))).unwrap_or_default()
+        ));
+    }
 
-    let posting =
-        |member, sum: i128| format!("    {}  {} {unit}", account(member, charter), money::show(sum));
+    let posting = |member, sum: i128| format!("    {}  {} {unit}", account(member), money::show(sum));
     for (booked, transaction) in listed {
         let (title, sums) = match transaction {
             Transaction::Opening(sums) => ("opening balances", sums),
             Transaction::Totals(sums) => ("payments that no audit saw, by their totals", sums),
             Transaction::Closure(sums) => ("account closed by the steward and the deputy", sums),
+            Transaction::Correction(sums) => ("opening balance corrected by the steward", sums),
             Transaction::Payment(payment) => {
                 let (made, sum) = (day(payment.at), i128::from(payment.amount));
                 let remark = if made == booked { String::new() } else { format!("  ; stamped {made}") };
@@ -85,7 +104,7 @@ pub fn journal(
         line(format!("\n{booked} * {title}"));
         sums.iter().for_each(|(&member, &sum)| line(posting(member, sum)));
     }
-    if is_whole {
+    if is_asserted {
         line(format!("\n{} * balances at the audit", day(audit.as_of)));
         for (&member, &balance) in &audit.balances {
             line(format!("{} = {} {unit}", posting(member, 0), money::show(balance)));
@@ -94,9 +113,39 @@ pub fn journal(
     Ok(lines)
 }
 
+/// The first day and the last of each of the books' gaps that touches these dates.
+pub(crate) fn gaps_among(books: &Books, Dates { from, to }: Dates, almanac: &Almanac) -> Vec<(Date, Date)> {
+    let days = books.gaps.iter().map(|gap| [gap.start(), gap.end()].map(|it| almanac.day(it.as_secs_f64())));
+    days.filter(|&[began, booked]| from <= Some(booked) && to.is_none_or(|to| began <= to))
+        .map(Into::into)
+        .collect()
+}
+
+/// What each account was first called, by the founding's list or by an amendment. No later one changes that. A founder who
+/// has never been renamed is left out.
+fn first_names(charter: &Charter) -> BTreeMap<MemberId, String> {
+    let listed = charter.listed_balances().map(|(holder, name)| (charter.first_holder(holder), name));
+    let mut holders = BTreeMap::from_iter(listed);
+    let mut names = holders.clone();
+    for amendment in charter.amendments() {
+        let (member, name) = match &amendment.change {
+            Change::Admit { member, name, .. } | Change::Join { member, name, .. } => (*member, name.clone()),
+            Change::Rename { member, former, .. } => (*member, former.clone()),
+            Change::Reassign { from, to } => {
+                let name = holders.remove(from).unwrap_or_default();
+                holders.insert(*to, name.clone());
+                (*to, name)
+            }
+            _ => continue,
+        };
+        names.entry(member).or_insert(name);
+    }
+    names
+}
+
 /// The number keeps apart names that are alike once made plain.
-fn account(member: MemberId, charter: &Charter) -> String {
-    let name = plain(&format!("{} {}", charter.account_name(member), member.0));
+fn account(member: MemberId, name: &str) -> String {
+    let name = plain(&format!("{name} {}", member.0));
     format!("members:{}", name.split_whitespace().collect::<Vec<_>>().join(" "))
 }
 

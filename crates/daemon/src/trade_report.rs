@@ -9,6 +9,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::dates::{Almanac, Dates, Month};
+use crate::journal::gaps_among;
 use crate::money;
 use crate::statement::{inert, sheet};
 
@@ -39,6 +40,9 @@ pub struct Report {
     pub turnover: i128,
     /// The least that came on top of that in payments which no audit saw.
     pub unseen: i128,
+    /// No audit saw some payments that may be of these days, and their totals are booked on this later day.
+    #[serde(default)]
+    pub unseen_booked_on: Option<String>,
     /// How many accounts paid or were paid.
     pub traders: usize,
     /// For each day or month, oldest first.
@@ -106,10 +110,12 @@ impl Report {
                         payments += 1;
                     }
                 }
-                Transaction::Closure(sums) => sums.iter().for_each(|(&id, &sum)| match sum > 0 {
-                    true => post(id, sum, |it| &mut it.paid_in, 1),
-                    false => post(id, -sum, |it| &mut it.paid_out, -1),
-                }),
+                Transaction::Closure(sums) | Transaction::Correction(sums) => {
+                    sums.iter().for_each(|(&id, &sum)| match sum > 0 {
+                        true => post(id, sum, |it| &mut it.paid_in, 1),
+                        false => post(id, -sum, |it| &mut it.paid_out, -1),
+                    })
+                }
                 Transaction::Totals(sums) => {
                     sums.iter().for_each(|(&id, &sum)| post(id, sum, |it| &mut it.by_totals, 1));
                     last_trades.extend(sums.keys().map(|&id| (id, day)));
@@ -121,13 +127,15 @@ impl Report {
         let describe = |(id, it): (MemberId, Standing)| {
             let is_present = charter.is_member(id) && charter.membership(id) != Membership::Left;
             let is_listed = id.index() < charter.members.len();
-            (is_present || has_traded(id) || it.opening != 0 || it.paid_out != 0).then(|| Standing {
-                member: if is_listed { charter.account_name(id) } else { format!("account {}", id.0) },
-                limit: if is_listed { charter.member(id).credit_limit.hundredths() } else { 0 },
-                last_trade: last_trades.get(&id).map(ToString::to_string),
-                in_arrears: it.opening < 0 && it.paid_in == 0 && it.by_totals <= 0,
-                idle: is_present && !has_traded(id),
-                ..it
+            (is_present || has_traded(id) || [it.opening, it.paid_out, it.closing] != [0; 3]).then(|| {
+                Standing {
+                    member: if is_listed { charter.account_name(id) } else { format!("account {}", id.0) },
+                    limit: if is_listed { charter.member(id).credit_limit.hundredths() } else { 0 },
+                    last_trade: last_trades.get(&id).map(ToString::to_string),
+                    in_arrears: it.opening < 0 && it.paid_in == 0 && it.by_totals <= 0,
+                    idle: is_present && !has_traded(id),
+                    ..it
+                }
             })
         };
         let traders = accounts.keys().filter(|&&id| has_traded(id)).count();
@@ -149,6 +157,8 @@ impl Report {
             payments,
             turnover: by_day.values().sum(),
             unseen,
+            unseen_booked_on: (gaps_among(books, dates, almanac).pop())
+                .and_then(|(_, booked)| (booked > last).then(|| booked.to_string())),
             traders,
             chart: chart.into_iter().map(|(date, turnover)| Bar { date, turnover }).collect(),
             accounts,

@@ -55,6 +55,9 @@ fn report(report @ Report { first_day, last_day, payments, traders, chart, .. }:
             "{first_day} to {last_day}: a turnover of {turnover} in {payments} payments among {traders} accounts"
         )),
         (report.unseen > 0).then(|| format!("and at least {} that no audit saw", money::show(report.unseen))),
+        (report.unseen_booked_on.as_ref()).map(|day| {
+            format!("no audit saw some payments that may be of these days: their totals are booked on {day}")
+        }),
         (!report.closed).then(|| "no complete audit has closed the last day, so more may come".into()),
         Some(lines(chart, bar)),
         Some(list("in arrears", |it| it.in_arrears)),

@@ -82,6 +82,7 @@ fn audited(seconds: &[u64]) -> Disk {
             balances,
             findings,
             witnesses,
+            basis: None,
         };
         AUDITS.insert(&mut rows, &number, &audit);
     }

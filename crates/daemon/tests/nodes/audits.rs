@@ -1,5 +1,7 @@
 //! The export of the books.
 
+mod histories;
+
 use std::fs;
 use std::process::Command;
 
@@ -9,12 +11,13 @@ use harrow_daemon::Clock;
 use harrow_daemon::dates::{Almanac, Dates, Month};
 use harrow_daemon::journal::DatesError;
 use harrow_daemon::trade_report::Report;
+use harrow_ledger::papers::{Batch, Certificate, Deed, Objections, Order, Record, Stamp, Tally};
 use harrow_steward::desk::{AUDITS, Audit, Books, Entry, PERIODS, Period, reckon};
 use jiff::civil::{Date, date};
 use jiff::tz::TimeZone;
 
 use crate::exchanges::Exchange;
-use crate::support::{folder, rows_of, unpack};
+use crate::support::{folder, rows_of, steward, unpack};
 
 const DAY: u64 = 86_400;
 const ADA: MemberId = MemberId(0);
@@ -72,15 +75,24 @@ fn journal(audits: &[Audit], from: Option<i8>, to: Option<i8>) -> Result<String,
 
 /// Bruno's balance, if hledger is installed.
 fn hledger(journals: &[&String]) -> Option<String> {
+    Some(ask_hledger(journals, &["Bruno"])?.split_whitespace().next().unwrap().into())
+}
+
+fn ask_hledger(journals: &[&String], query: &[&str]) -> Option<String> {
     let (scratch, mut command) = (tempfile::tempdir().unwrap(), Command::new("hledger"));
     for (number, journal) in journals.iter().enumerate() {
         let path = scratch.path().join(format!("{number}.journal"));
         fs::write(&path, journal).unwrap();
         command.arg("-f").arg(path);
     }
-    let output = command.args(["balance", "Bruno", "--strict", "--no-total"]).output().ok()?;
+    let output = command
+        .args(["balance", "--strict", "--no-total"])
+        .args(query)
+        .env("LC_ALL", "C.UTF-8")
+        .output()
+        .ok()?;
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    Some(String::from_utf8(output.stdout).unwrap().split_whitespace().next().unwrap().into())
+    Some(String::from_utf8(output.stdout).unwrap())
 }
 
 /// Ada's number 2 is stamped on the 3rd, but turns up only after the second audit. No audit saw her number 4.
@@ -142,6 +154,39 @@ fn the_journal_of_an_incomplete_audit_says_so() {
         let journal = journal(&[Audit { is_complete, ..audit(0, 0, &[]) }], None, None).unwrap();
         assert_eq!(journal.contains("INCOMPLETE"), !is_complete);
     }
+}
+
+#[test]
+fn an_incomplete_audit_that_lacks_every_certificate_changes_no_figure() {
+    let audits = [audit(1, 0, &[(0, 0, 100)]), Audit { is_complete: false, ..audit(2, 0, &[]) }];
+    let Report { unseen, accounts, .. } = report(&audits, Dates::default());
+    assert_eq!((unseen, accounts.iter().map(|it| it.closing).max()), (0, Some(100)));
+    assert!(hledger(&[&journal(&audits, None, None).unwrap()]).is_none_or(|it| it == "1.00"));
+}
+
+#[test]
+fn days_that_no_audit_saw_whole_say_so_in_their_own_journal_and_report() {
+    for (from, to, is_whole) in [(1, 7, true), (9, 15, false)] {
+        let dates = Dates { from: Some(date(2027, 1, from)), to: Some(date(2027, 1, to)) };
+        assert_eq!(journal_in("UTC", &four_audits(), dates).unwrap().contains("INCOMPLETE"), !is_whole);
+        assert_eq!(report(&four_audits(), dates).unseen_booked_on, (!is_whole).then(|| "2027-01-21".into()));
+    }
+}
+
+#[test]
+fn a_payment_keeps_its_own_date_though_it_was_reissued_with_an_earlier_one() {
+    let charter = charter();
+    let order = |seq| Order::plain(ADA, seq, Deed::Pay { payee: BRUNO, amount: 100.try_into().unwrap() });
+    let certificate = |stamp, orders| {
+        let batch = Batch { ward: charter.member(ADA).ward, stamp: Stamp(stamp), round: 0, orders };
+        let mut tally = Tally::default();
+        (0..5).for_each(|seat| tally.sign(&batch, seat, Objections::new(), &steward(), &charter));
+        Record::Certificate(Certificate { batch, tally })
+    };
+    let records = [(10, vec![order(0), order(1)]), (10, vec![order(0)]), (90, vec![order(1)])];
+    let records = records.map(|(stamp, orders)| certificate(stamp, orders));
+    let audit = reckon(&charter, true, &[], &[].into(), records.iter().map(|it| (it, true)));
+    assert_eq!(Vec::from_iter(audit.payments.iter().map(|it| Stamp::at(it.at))), [Stamp(10), Stamp(90)]);
 }
 
 #[test]

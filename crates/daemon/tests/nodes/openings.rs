@@ -7,8 +7,8 @@ use harrow_base::disk::Writes;
 use harrow_charter::keys::Words;
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Slip, Steward};
-use harrow_charter::{Charter, HandsetId, MemberId, OpeningBalance};
-use harrow_daemon::expected::Awaited;
+use harrow_charter::{Amount, Charter, HandsetId, Listed, MemberId, OpeningBalance};
+use harrow_daemon::expected::{Awaited, listed_members};
 use harrow_daemon::{Client, ClientError, Store, run_handset, write_charter};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -179,4 +179,17 @@ async fn a_balance_that_waits_again_has_its_listed_limit() {
     let taken_back = (charter.named("Lê Hùng").unwrap(), charter.vacancies().next().unwrap().0);
     let awaited = Awaited::read(&desk.client.0, &reassigned(charter, &[taken_back])).unwrap();
     assert_eq!(awaited.find("Lê Hùng").unwrap().map(|it| (it.balance, it.limit)), Some((3000, 10_000)));
+}
+
+#[tokio::test]
+async fn whoever_was_on_the_list_is_known_by_their_name_and_not_by_their_vacancy() {
+    let desk = Desk::open().await;
+    for name in ["Neo", "Lê Hưng", PAT] {
+        desk.admit(name).await.unwrap();
+    }
+    let mut charter = desk.charter().await;
+    let [neo, listed @ ..] = ["Neo", "Lê Hưng", PAT].map(|name| charter.named(name).unwrap());
+    charter.listed.insert(neo, Listed { name: "Lê Hưng".into(), limit: Amount::ZERO });
+    let found = listed_members(&desk.client.0, &charter).unwrap();
+    assert_eq!([neo, listed[0], listed[1]].map(|it| found.contains(&it)), [false, true, true]);
 }

@@ -36,13 +36,13 @@ async fn a_sheet_that_the_line_of_pending_payments_has_no_room_for_pays_nobody()
     let ada = start(folder(&valley, "payer"), run_handset).await;
     for sheet in 0..17 {
         let before = count(&ada, "/v1/payments").await;
-        let lines = String::from_iter((0..500).map(|line| format!("Bruno,0.01,{sheet} {line}\n")));
+        let lines = String::from_iter((0..499).map(|line| format!("Bruno,0.01,{sheet} {line}\n")));
         let path = format!("/v1/pay-sheet?name=S{sheet}&accept=true&again=true");
         let answer = ada.visit().upload::<Value>(&path, format!("name,amount,note\n{lines}").into()).await;
         let keyed = count(&ada, "/v1/payments").await - before;
         assert_eq!(
             (answer.is_ok(), keyed),
-            if sheet < 16 { (true, 500) } else { (false, 0) },
+            if sheet < 16 { (true, 499) } else { (false, 0) },
             "{:?}",
             answer.err()
         );

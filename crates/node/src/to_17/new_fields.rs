@@ -3,7 +3,8 @@
 use harrow_base::disk::{Damaged, Disk};
 
 /// An urgent call gains the relays' date, and a standing order the sums of its earlier terms.
-const TABLES: [u8; 2] = [0xa1, 0x5c];
+/// An audit and its period gain what their books rest on.
+const TABLES: [u8; 4] = [0xa1, 0x5c, 0x85, 0x8d];
 /// No value, or a list of none.
 const EMPTY: u8 = 0;
 

@@ -12,7 +12,7 @@ import { desk } from "./desk.js";
 /**
  * @typedef {{ date: string, turnover: number }} Bar
  * @typedef {{ member: string, closing: number, last_trade: string | null, in_arrears: boolean, idle: boolean }} Standing
- * @typedef {{ last_day: string, closed: boolean, payments: number, turnover: number, unseen: number, traders: number, chart: Bar[], accounts: Standing[] }} Report
+ * @typedef {{ last_day: string, closed: boolean, payments: number, turnover: number, unseen: number, unseen_booked_on: string | null, traders: number, chart: Bar[], accounts: Standing[] }} Report
  */
 
 const LISTED_MAX = 50;
@@ -50,7 +50,7 @@ export const accountList = (title, meaning, accounts) => h("section.stack", { "a
  * @param {Report} report
  * @param {string} month
  */
-function figures({ last_day, closed, payments, turnover, unseen, traders, chart: bars, accounts }, month) {
+function figures({ last_day, closed, payments, turnover, unseen, unseen_booked_on, traders, chart: bars, accounts }, month) {
   const marked = (/** @type {"in_arrears" | "idle"} */ mark) => accounts.filter((it) => it[mark])
     .map(({ member, closing, last_trade }) => ({ member, sum: closing, remark: last_trade ? `Last trade ${last_trade}` : "No trade yet" }));
   const name = `harrow-${month || "all"}`;
@@ -58,6 +58,7 @@ function figures({ last_day, closed, payments, turnover, unseen, traders, chart:
     h("section.card", { "aria-label": "Turnover" }, h("span.soft", {}, "Turnover"), h("p.figure", {}, money(turnover)),
       h("small", {}, `${plural(payments, "payment")} among ${plural(traders, "account")}.`, unseen > 0 && ` At least ${money(unseen)} more was paid that no audit saw.`),
       turnover > 0 && chart(bars)),
+    unseen_booked_on && h("p.note.waiting", {}, `No audit saw some payments that may be of this month. Their totals are booked on ${unseen_booked_on}.`),
     !closed && h("p.note", {}, `This goes as far as the audit of ${last_day}. A complete audit after the month’s end closes it.`),
     h("div.pair", {}, action("Save as a sheet", () => download(`${name}.csv`, "/v1/steward/report.csv", { month, zone: ZONE }), ".plain"),
       (closed || !month) && action("Save for hledger", () => saveJournal(`${name}.journal`, { month }), ".plain")),

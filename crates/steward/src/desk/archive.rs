@@ -108,6 +108,7 @@ fn an_audit_whose_payments_net_to_zero_is_not_replaced_by_one_that_lacks_them() 
         balances,
         findings,
         witnesses,
+        basis: None,
     };
     let incomplete = Audit { is_complete: false, ..earlier.clone() };
     assert!(

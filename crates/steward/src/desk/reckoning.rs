@@ -30,6 +30,17 @@ pub struct Audit {
     /// Whatever should never be, in plain words.
     pub findings: Vec<String>,
     pub witnesses: Vec<(WardId, RelayId, Verdict)>,
+    /// An earlier release did not keep it.
+    pub basis: Option<Basis>,
+}
+
+/// What the books need to know of an audit, beyond its sums.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    /// That of the charter whose opening balances and closures it has counted.
+    pub edition: u32,
+    /// The payments that are refunds, by payer and number, each with the number of its payee's payment that it gives back.
+    pub refunds: BTreeMap<(MemberId, Seq), Seq>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -124,7 +135,11 @@ pub fn reckon<'a>(
                 *end = (order.seq + 1).max(*end);
             }
             let account = accounts.entry(order.payer).or_default();
-            if account.entry(order.seq).or_insert((order, certificate.batch.stamp)).0 != order {
+            let (known, stamp) = account.entry(order.seq).or_insert((order, certificate.batch.stamp));
+            if *known == order {
+                // A reissued certificate bears the earliest stamp of its orders.
+                *stamp = certificate.batch.stamp.max(*stamp);
+            } else {
                 rivals.insert(order);
                 findings.push(format!(
                     "{}'s number {} has two different certificates",
@@ -141,6 +156,8 @@ pub fn reckon<'a>(
     };
     let mut payments: Vec<_> = accounts.values().flat_map(BTreeMap::values).filter_map(entry).collect();
     payments.sort();
+    let orders = accounts.values().flat_map(BTreeMap::values);
+    let refunds = orders.filter_map(|(it, _)| Some(((it.payer, it.seq), it.paid_for.refund_of()?))).collect();
     // A checkpoint also counts recent payments, which are listed and so are not brought forward.
     for payment in payments.iter().filter(|it| it.seq < carried(it.payer).next) {
         payment.take_back(&mut brought_forward);
@@ -187,5 +204,6 @@ pub fn reckon<'a>(
         balances,
         findings,
         witnesses: Vec::new(),
+        basis: Some(Basis { edition: charter.edition(), refunds }),
     }
 }

@@ -1,4 +1,4 @@
-//! Who owes their dues, by the books. The desk sees no notes, so every payment to the dues' account counts.
+//! Who owes their dues, by the books. The desk sees no notes, so every payment to the dues' account counts, less its refunds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +14,7 @@ use super::books::{Choice, Chosen, choose};
 use crate::api::handset::amount;
 use crate::api::{Caller, Problem, Reply};
 use crate::dates::Month;
-use crate::money;
+use crate::{expected, money};
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -59,29 +59,36 @@ pub(super) async fn list(caller: Caller, terms: Result<Query<Terms>, QueryReject
     }
     let (mut paid, mut first_trades, mut unseen) =
         (BTreeMap::<_, i128>::new(), BTreeMap::new(), BTreeSet::new());
-    let first_s = almanac.start_s(first.first_day());
+    let (first_s, mut counted) = (almanac.start_s(first.first_day()), BTreeSet::new());
     for (at, transaction) in &books.transactions {
         let counts = at.as_secs_f64() >= first_s;
-        match transaction {
+        let traders = match transaction {
             Transaction::Payment(it) => {
-                for member in [it.payer, it.payee] {
-                    first_trades.entry(member).or_insert(*at);
-                }
                 if counts && it.payee == payee && it.payer != payee {
                     *paid.entry(it.payer).or_default() += i128::from(it.amount);
+                    counted.insert((it.payer, it.seq));
                 }
+                vec![it.payer, it.payee]
             }
-            Transaction::Totals(sums) if counts && sums.contains_key(&payee) => {
-                unseen.extend(sums.keys().copied())
+            Transaction::Totals(sums) => {
+                unseen.extend(sums.keys().copied().filter(|_| counts && sums.contains_key(&payee)));
+                sums.keys().copied().collect()
             }
-            Transaction::Totals(_) | Transaction::Opening(_) | Transaction::Closure(_) => {}
+            Transaction::Opening(_) | Transaction::Closure(_) | Transaction::Correction(_) => continue,
+        };
+        traders.into_iter().for_each(|member| _ = first_trades.entry(member).or_insert(*at));
+    }
+    for (_, transaction) in &books.transactions {
+        if let Transaction::Payment(it) = transaction
+            && it.payer == payee
+            && books.refunds.get(&(payee, it.seq)).is_some_and(|&of| counted.contains(&(it.payee, of)))
+        {
+            *paid.entry(it.payee).or_default() -= i128::from(it.amount);
         }
     }
     // An admission bears no date, so whoever was not on the founding's list is taken to have joined as they began to trade.
     let charter = caller.charter();
-    let listed = BTreeSet::from_iter(
-        charter.listed.iter().map(|it| it.0).chain(charter.openings.iter().map(|it| it.0)),
-    );
+    let listed = expected::listed_members(&caller.folder, &charter)?;
     let newcomers = BTreeSet::from_iter(charter.amendments().iter().filter_map(|it| match it.change {
         Change::Admit { member, .. } | Change::Join { member, .. } if !listed.contains(&member) => {
             Some(member)
@@ -91,9 +98,10 @@ pub(super) async fn list(caller: Caller, terms: Result<Query<Terms>, QueryReject
     let members =
         charter.directory().filter(|&(id, _)| id != payee && charter.membership(id) != Membership::Left);
     let all = members.map(|(id, member)| {
-        let began = first_trades.get(&id).map_or(as_of, |at| almanac.day(at.as_secs_f64()));
-        let from = if newcomers.contains(&id) { first.max(Month::of(began)) } else { first };
-        let (months, paid) = ((Month::of(as_of).0 + 1).saturating_sub(from.0), *paid.get(&id).unwrap_or(&0));
+        let began = first_trades.get(&id).map(|at| Month::of(almanac.day(at.as_secs_f64())));
+        let from = if newcomers.contains(&id) { began.map(|it| first.max(it)) } else { Some(first) };
+        let months = from.map_or(0, |from| (Month::of(as_of).0 + 1).saturating_sub(from.0));
+        let paid = *paid.get(&id).unwrap_or(&0);
         let owes = monthly * i128::from(months) - paid;
         let (overdue, may_have_paid) = ((owes - monthly).max(0), unseen.contains(&id));
         Debtor { member: member.name.into(), months, paid, owes, overdue, may_have_paid }
