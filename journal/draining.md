@@ -57,6 +57,8 @@ The price was then raised eightfold, since the treasurer still used SF10, and la
 | Relay ms a payment | 2,345 to 2,367 | 1,212 to 1,271 |
 
 After those runs, a reading found that one lost showing, or one missed list of receipts, could make a payee seem to lag. So it now takes two batches, and nothing counts in a square or for a payee in the same village.
+`burst` bore that out: the first form had a p99 of 165 to 170 s in four runs of six, for 42 to 144. The second has 39 to 183 s in fifteen runs, for 41 to 196. `wages` was the same, run for run.
+With it, and the day's other changes to the mesh, one run of `dues` took 12,118 / 18,747 / 22,732, and every payer was told within 9.2 hours.
 
 Weighed, and not built:
 
@@ -75,5 +77,6 @@ One channel is as it was. Every payment ends, and the longest takes 9 to 11 hour
 
 - **`dues` is bound by the treasurer's relay.** A payment with its note is about 18 bytes, so 4,000 need four hours of one relay's budget. The first hour is lost to the lone showings of the first ten minutes, whose timeout is 20 s however far the payee.
 - A payer who misses the list of receipts waits for up to six hours, since neighbours are not asked.
-- Two cold markets in nine left a dozen payments at hour 4. They were not traced.
+- Two cold markets in nine left a dozen payments at hour 4. They were not traced. Hundreds of balances are still unchecked then.
+- No test covers the backlogged handset's price, or that a relay credits what it delivers. Only the share's arithmetic has one.
 - A payer who comes home without its certificate is sent the whole batch by its ward. That was the largest cost after the close before the fix, and may be on other bad days.
