@@ -237,3 +237,13 @@ pub mod peek {
     /// The longest frame at SF10.
     pub const SLOW_FRAME: Duration = Duration::from_secs(2);
 }
+
+/// `handset/edge.rs`. `journal/reaching-the-payee.md` has the trials.
+pub mod edge {
+    /// A frame is faint within this of the weakest that can be heard. Fading then loses many like it.
+    pub const FAINT_MARGIN_DB: f32 = 3.0;
+    /// A handset is at the edge if more of the crowd's frames than this are faint. Between ends that lose half of each other's, a tenth are.
+    pub const FAINT_SHARE: f32 = 0.03;
+    /// That share is taken over about so many frames, which is a minute or two of a market's.
+    pub const FRAMES: f32 = 128.0;
+}

@@ -137,6 +137,7 @@ struct Network {
     are_texts_jammed: bool,
     is_market_ebbing: bool,
     is_in_square: bool,
+    is_at_edge: bool,
     is_market_day: bool,
     unheard_relay: Option<Address>,
     piece_bytes: usize,
@@ -188,6 +189,10 @@ impl Carrier for Network {
 
     fn is_in_square(&self) -> bool {
         self.is_in_square
+    }
+
+    fn is_at_edge(&self) -> bool {
+        self.is_at_edge
     }
 
     fn date(&self, reading: Time) -> Time {
@@ -259,6 +264,8 @@ pub struct Exchange {
     pub is_market_ebbing: bool,
     /// Whether everyone is in a market square, with or without a crowd.
     pub is_in_square: bool,
+    /// Those whom part of the crowd barely hears.
+    pub at_edge: Vec<Address>,
     /// Whether relays say that a crowd has gathered.
     pub is_market_day: bool,
     /// One whose links to other relays have been measured as useless, whatever the survey says.
@@ -335,6 +342,7 @@ impl Exchange {
             are_peers_asked: true,
             is_market_ebbing: false,
             is_in_square: false,
+            at_edge: Vec::new(),
             is_market_day: false,
             unheard_relay: None,
             piece_bytes: 180,
@@ -484,6 +492,7 @@ impl Exchange {
                 are_texts_jammed: self.are_texts_jammed,
                 is_market_ebbing: self.is_market_ebbing,
                 is_in_square: self.is_in_square,
+                is_at_edge: self.at_edge.contains(&node),
                 is_market_day: self.is_market_day,
                 unheard_relay: self.unheard_relay,
                 piece_bytes: self.piece_bytes,
