@@ -11,6 +11,8 @@ impl Message {
                 let is_shared = submission.batch.orders.windows(2).any(|two| two[0].payer != two[1].payer);
                 if is_shared { Class::Batch } else { Class::Order }
             }
+            // It finishes what a list has begun, for several payers, so it is no aside.
+            Self::Ask { request: Request::Reissue(_), attempt, .. } if attempt.is_urgent => Class::Sync,
             Self::Ask { attempt, .. } | Self::Sign { route: Route { attempt, .. }, .. }
                 if attempt.is_urgent =>
             {

@@ -11,7 +11,7 @@ use super::Message;
 use super::address::AddressWire;
 use crate::papers::{
     BroughtForward, Certificate, Challenge, Check, Checkpoint, Checks, Endorsed, Nonce, OpenPayments,
-    PAGE_BYTES, Reference, RunningTotals, SaleNumber, Seats, Stamp, Total, Voucher, Wire,
+    PAGE_BYTES, Reference, RunningTotals, SaleNumber, Seat, Seats, Stamp, Total, Voucher, Wire,
 };
 use crate::rules::Seq;
 
@@ -31,8 +31,10 @@ pub enum Request {
     Credit(BasePage),
     /// From a witness of this other ward: you may lack some of our totals. The answer is `Totals`.
     Poll(WardId),
+    /// As `Listing`, but a certificate that has all that the member lacks is answer enough.
+    Sweep(AskListing),
 }
-wire_variants!(Request { 0 Check, 1 Voucher, 2 Reissue, 3 Totals, 4 Listing, 5 BroughtForward, 6 Page, 7 Credit, 8 Poll });
+wire_variants!(Request { 0 Check, 1 Voucher, 2 Reissue, 3 Totals, 4 Listing, 5 BroughtForward, 6 Page, 7 Credit, 8 Poll, 9 Sweep });
 
 /// What another ward has brought forward for a member, with one page of its cut.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -116,6 +118,20 @@ impl Listing {
     ) -> Nonce {
         let untagged = Self { tag: Nonce(0), ..self.clone() };
         Nonce::tag(&secret.shared_with(other, "harrow 2027 listing"), &(ask, untagged).to_bytes(charter))
+    }
+
+    /// The seat that sent it, if it is a true answer to that question.
+    pub fn seat(
+        &self,
+        from: Address,
+        (ward, ask): (WardId, &AskListing),
+        secret: &AgreementKey,
+        charter: &Charter,
+    ) -> Option<Seat> {
+        charter.ward(ward).seats.iter().position(|&relay| {
+            from == Address::Relay(relay)
+                && self.tag == self.tag_for((ward, ask.clone()), secret, &charter.relay(relay).key, charter)
+        })
     }
 }
 

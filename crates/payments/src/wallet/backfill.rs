@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_charter::keys::AgreementKey;
-use harrow_charter::{Address, MemberId, RelayId, Urgency};
+use harrow_charter::{Address, MemberId, Urgency};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -235,17 +235,7 @@ impl Drawer {
         else {
             return;
         };
-        let has_answered = |&relay: &RelayId| {
-            from == Address::Relay(relay)
-                && listing.tag
-                    == listing.tag_for(
-                        (held.ward(), asked.clone()),
-                        key,
-                        &turn.charter.relay(relay).key,
-                        turn.charter,
-                    )
-        };
-        let Some(seat) = turn.charter.ward(held.ward()).seats.iter().position(has_answered) else { return };
+        let Some(seat) = listing.seat(from, (held.ward(), asked), key, turn.charter) else { return };
         // A seat that lies or lags must not end what another's list has begun.
         let is_first = backfill.listers.count() == 0;
         let is_held = is_held && is_first;

@@ -6,6 +6,7 @@ use harrow_ledger::wallet::Takings;
 
 use super::backfill::Backfill;
 use super::shortfall::Shortfall;
+use super::sweep::Sweep;
 
 pub struct Drawer {
     pub held: Takings,
@@ -18,6 +19,7 @@ pub struct Drawer {
     /// What the backfill has brought since the doubt.
     pub backfilled: i128,
     pub shortfall: Shortfall,
+    pub sweep: Option<Sweep>,
 }
 
 impl Drawer {
@@ -31,6 +33,7 @@ impl Drawer {
             backfill: Backfill::new(now),
             backfilled: 0,
             shortfall: Shortfall::default(),
+            sweep: None,
         }
     }
 

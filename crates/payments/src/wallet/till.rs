@@ -28,6 +28,7 @@ use super::sales::Ticker;
 use super::shortfall::are_fetched;
 use super::showings::Showings;
 use super::suspicion::Suspicion;
+use super::sweep::{Stall, Sweep};
 use super::today::Today;
 use super::unseen::Unseen;
 use crate::message::Message;
@@ -64,6 +65,7 @@ pub struct Till {
     pub(super) today: Today,
     receipts: Receipts,
     unseen: Unseen,
+    pub(super) stall: Stall,
     /// Apart, so that questions from nearby never keep a certificate from its ward.
     shown_nearby: Showings,
     shown_to_wards: Showings,
@@ -82,7 +84,8 @@ impl Till {
         is_restart: bool,
     ) -> Result<Self, Damaged> {
         let takings = Takings::load(member, disk, turn.charter)?;
-        let drawers = takings.into_iter().map(|held| Drawer::new(turn.now, held, !is_restart)).collect();
+        let drawers: Vec<_> =
+            takings.into_iter().map(|held| Drawer::new(turn.now, held, !is_restart)).collect();
         let sales = SALES.load::<Vec<_>>(disk)?;
         let is_strangers = |sale: &Sale| {
             sale.seller == member && sale.customer.is_some_and(|it| !turn.charter.is_member(it))
@@ -103,6 +106,7 @@ impl Till {
         Ok(Self {
             left_open: open.iter().take(SALES_SOUGHT_MAX).map(|it| it.number).collect(),
             was_whole: false,
+            stall: Stall::after_start(turn.now, drawers.iter().any(|it| !it.held.is_empty())),
             member,
             is_guest,
             has_sales: sales.iter().any(|(_, sale)| sale.seller == member),
@@ -199,7 +203,7 @@ impl Till {
     /// Stores whatever the certificate pays this member. Says whether it pays them anything.
     pub(super) fn hear_certificate(&mut self, turn: &mut Turn, heard: &Heard, bustle: &Bustle) -> bool {
         let (certificate, member) = (heard.certificate, self.member);
-        let mut is_paid = false;
+        let (mut is_paid, mut is_swept) = (false, false);
         for (place, order) in certificate.batch.orders.iter().enumerate() {
             if self.links.holds_rival_of(order) && certificate.certifies(place) && heard.is_genuine(turn) {
                 self.links.remove(turn.writes(), order.payer, order.seq);
@@ -226,6 +230,9 @@ impl Till {
             };
             let is_new = matches!(arrival, Some(Arrival::New(_)));
             let is_asked_after = drawer.shortfall.has((order.payer, order.seq));
+            // A ward may answer a sweep with the one certificate that was lacking.
+            let is_unnamed = is_new && !is_asked_after && matches!(heard.from, Address::Relay(_));
+            is_swept |= is_unnamed && drawer.sweep.take_if(|it| it.is_asked()).is_some();
             let counted = match arrival {
                 Some(Arrival::New(taking)) => self.store(turn, taking, order, heard),
                 Some(Arrival::Held(counted)) => counted,
@@ -236,7 +243,7 @@ impl Till {
                 }
                 None => continue,
             };
-            if is_asked_after && !counted.is_from_guest() {
+            if (is_asked_after || is_swept && is_new) && !counted.is_from_guest() {
                 // Its payer is far from any reading, and asks no more while the jam lasts.
                 let home = Address::Handset(turn.charter.member(order.payer).handset);
                 self.receipts.send_again(turn.now, counted, home, Duration::MAX);
@@ -247,6 +254,9 @@ impl Till {
         }
         if is_paid {
             self.review_check(turn);
+        }
+        if is_paid && bustle.is_at_market(turn) {
+            self.stall.hear_call(turn.now);
         }
         is_paid
     }
@@ -302,6 +312,10 @@ impl Till {
                 self.receipts.send_again(turn.now, order, home, age.unwrap_or_default())
             }
             None if is_fetched && self.drawers[member.ward.index()].shortfall.add(turn.now, (payer, seq)) => {
+                // The other payers' questions may be hours behind this one.
+                if turn.is_any_jam_on() {
+                    self.drawers[member.ward.index()].sweep.get_or_insert(Sweep::at(turn.now));
+                }
             }
             None if matches!(from, Address::InEarshot(_)) => self.unseen.add(turn.now, (payer, seq)),
             None => {
@@ -455,13 +469,19 @@ impl Till {
         let since_start = self.today.first_stamp(turn);
         for drawer in &mut self.drawers {
             drawer.tend_backfill(turn, since_start, &self.left_open);
+            drawer.sweep.take_if(|_| !may_ask);
+            drawer.tend_sweep(turn);
             drawer.shortfall.handle_timeout(turn, self.member, drawer.held.ward(), since_start);
         }
     }
 
     pub fn due(&self) -> Option<Time> {
-        let fetches = self.drawers.iter().flat_map(|drawer| [drawer.backfill.due(), drawer.shortfall.due()]);
+        let fetches = self
+            .drawers
+            .iter()
+            .flat_map(|it| [it.backfill.due(), it.shortfall.due(), it.sweep.as_ref().map(Sweep::due)]);
         earliest([
+            self.stall.due(),
             self.unseen.due(),
             self.receipts.due(),
             self.check_due(),

@@ -53,6 +53,14 @@ fn in_a_jam_a_dozen_late_payments_cross_the_valley_in_one_certificate_and_need_n
 }
 
 #[test]
+fn in_a_jam_the_first_question_that_gets_through_brings_the_till_all_that_the_ward_has_paid_it() {
+    let (mut exchange, requests, _) = jam_after_the_close();
+    exchange.lose(|from, to, _| to == handset(VENDOR) && [ANN, BEN, CAT].map(handset).contains(&from));
+    exchange.wait_s(8 * HOUR);
+    assert!(are_completed(&exchange, &requests));
+}
+
+#[test]
 fn what_the_ward_does_not_reissue_is_asked_of_its_payers_though_the_jam_goes_on() {
     let (mut exchange, requests, _) = jam_after_the_close();
     exchange.lose(|_, _, it| asks_reissue(it));
@@ -64,6 +72,8 @@ fn what_the_ward_does_not_reissue_is_asked_of_its_payers_though_the_jam_goes_on(
 fn a_till_stops_gathering_when_the_jam_ends_and_a_restart_loses_none() {
     for restarts in [false, true] {
         let (mut exchange, requests, sale) = jam_after_the_close();
+        // With the ward's list it would have nothing to gather for.
+        exchange.lose(|_, _, it| matches!(it, Message::Ask { request: Request::Sweep(_), .. }));
         let deadline = exchange.now + Duration::from_secs(4 * HOUR);
         while exchange.now < deadline && count_to_vendor(&exchange, |_| true) < 12 {
             exchange.wait_s(10);

@@ -8,7 +8,7 @@ use harrow_base::Time;
 use harrow_charter::{Address, SEATS, Urgency};
 
 use super::AntiEntropy;
-use super::listing::list_payments;
+use super::listing::{list_payments, show_lacking};
 use crate::message::{Asker, Draft, Message, Request, Route, Try};
 use crate::papers::{Check, Endorsed, Manifest, Record, Reference, Seat, Seats, Wire, page_of};
 use crate::parameters::checkpoints::UNANIMOUS_TRIES;
@@ -69,7 +69,8 @@ impl AntiEntropy {
                 self.hear_ask_check(turn, me, ask, route);
                 None
             }
-            Request::Listing(ask) => return list_payments(turn, me, ask, route),
+            Request::Sweep(ask) if show_lacking(turn, me, &ask, route) => None,
+            Request::Listing(ask) | Request::Sweep(ask) => return list_payments(turn, me, ask, route),
             Request::Page((name, page)) => {
                 give_page_of_cut(turn, me, from, name, page);
                 None
@@ -175,7 +176,7 @@ impl AntiEntropy {
     pub(super) fn deliver_draft(&mut self, turn: &mut Turn, me: &mut Replica, draft: Draft, route: Route) {
         let urgency = urgency_of(&draft, route);
         let message = match draft {
-            Draft::Reissue(it) => Message::Show { record: Record::Certificate(it) },
+            Draft::Reissue(it) => return turn.send_takings(route.asker.0, urgency, Record::Certificate(it)),
             Draft::Voucher(it) => Message::Show { record: Record::Voucher(it) },
             Draft::Totals((it, _)) => Message::Show { record: Record::Totals(it) },
             Draft::Challenge((it, _)) if route.asker.0 == me.address_of(me.seat) => {

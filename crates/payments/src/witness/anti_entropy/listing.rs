@@ -7,7 +7,7 @@ use harrow_charter::MemberId;
 use harrow_ledger::witness::Books;
 
 use crate::message::{AskListing, Listing, Message, Route};
-use crate::papers::{Order, SaleNumber, Total};
+use crate::papers::{Order, SaleNumber, Total, Wire};
 use crate::parameters::backfill::{CLOSED_MAX, LISTED_MAX};
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -75,4 +75,19 @@ pub(super) fn list_payments(turn: &mut Turn, me: &Replica, ask: AskListing, rout
     let is_owed = |order: &&Order| order.payment().is_some_and(|(payee, _)| payee == member);
     let payers = BTreeSet::from_iter(me.core.locks().voted().filter(is_owed).map(|it| it.payer));
     payers.into_iter().map(|payer| Event::Abandoned { payer, clerk: route.asker.0 }).collect()
+}
+
+/// If one certificate that fits a frame has all that the payee lacks, the seat shows it. That saves a reissue's votes, and a
+/// round trip. Says whether it did.
+pub(super) fn show_lacking(turn: &mut Turn, me: &Replica, ask: &AskListing, route: Route) -> bool {
+    let books = me.core.books();
+    let lacking = short_list(books, ask.member, books.paid_by(me.ward, ask.member) - ask.held);
+    let mut records = lacking.into_iter().flatten().map(|(payer, seq)| books.certificate(payer, seq));
+    let Some(Some(record)) = records.next() else { return false };
+    let is_enough = records.all(|it| it == Some(record))
+        && record.to_bytes(turn.charter).len() < turn.carrier.piece_bytes();
+    if is_enough {
+        turn.send_takings(route.asker.0, route.attempt.urgency(), record.clone());
+    }
+    is_enough
 }
