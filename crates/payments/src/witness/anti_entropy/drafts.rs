@@ -10,7 +10,9 @@ use harrow_charter::{Address, SEATS, Urgency};
 use super::AntiEntropy;
 use super::listing::{list_payments, show_lacking};
 use crate::message::{Asker, Draft, Message, Request, Route, Try};
-use crate::papers::{Check, Endorsed, Manifest, Record, Reference, Seat, Seats, Wire, page_of};
+use crate::papers::{
+    Check, Endorsed, Manifest, Record, Reference, RunningTotals, Seat, Seats, Total, Wire, page_of,
+};
 use crate::parameters::checkpoints::UNANIMOUS_TRIES;
 use crate::parameters::drafts::{DUPLICATE_WINDOW, REDRAFTS_MAX, REMEMBERED_MAX};
 use crate::turn::Turn;
@@ -38,9 +40,30 @@ impl PassedDrafts {
 fn urgency_of(draft: &Draft, route: Route) -> Urgency {
     match draft {
         Draft::Totals(_) | Draft::Challenge(_) | Draft::Checkpoint(_) => Urgency::Payment,
-        Draft::Checks(_) => Urgency::Text,
+        Draft::Checks(_) if !route.attempt.is_urgent => Urgency::Text,
         _ => route.attempt.urgency(),
     }
+}
+
+/// A seat that can sign a ceiling holds every line under it. So those go round as bare names, in one frame for three.
+fn without_lines(mut draft: Draft) -> Draft {
+    if let Draft::Totals((Endorsed { body: RunningTotals { lines, ceiling: Some(_), .. }, .. }, _)) =
+        &mut draft
+    {
+        lines.iter_mut().for_each(|(_, total)| *total = Total::ZERO);
+    }
+    draft
+}
+
+/// Undoes [`without_lines`]. Says whether the seat could: with other payments in its books it would take the
+/// signatures so far for false.
+fn fill_in_lines(turn: &Turn, me: &Replica, totals: &mut RunningTotals) -> bool {
+    let (Some(ceiling), books) = (&totals.ceiling, me.core.books()) else { return true };
+    let agrees = ceiling.certified == books.paid_between(me.ward, totals.to, turn.charter);
+    for (payee, total) in totals.lines.iter_mut().filter(|_| agrees) {
+        *total = books.paid_by(me.ward, *payee);
+    }
+    agrees
 }
 
 impl AntiEntropy {
@@ -92,10 +115,11 @@ impl AntiEntropy {
         match &draft {
             Draft::Checkpoint(_) => self.checkpointer.note_try(route.attempt),
             Draft::Checks(checks) => self.held_checks.leave_to_peer(checks),
+            Draft::Challenge(_) if self.outranks_challenge(turn, me, route.asker) => return,
             _ => {}
         }
         let earlier_signers = draft.signers();
-        let has_signed = self.sign_draft(turn, me, &mut draft);
+        let has_signed = self.sign_draft(turn, me, &mut draft, route.asker);
         let overruled =
             Vec::from_iter(earlier_signers.iter().filter(|&seat| !draft.signers().contains(seat)));
         if !has_signed || !overruled.is_empty() {
@@ -108,7 +132,7 @@ impl AntiEntropy {
     }
 
     /// Says whether the draft agrees with this seat's books.
-    fn sign_draft(&mut self, turn: &mut Turn, me: &mut Replica, draft: &mut Draft) -> bool {
+    fn sign_draft(&mut self, turn: &mut Turn, me: &mut Replica, draft: &mut Draft, asker: Asker) -> bool {
         let mut add_view =
             |check: &mut Check| me.core.add_view(&turn.context(), check) && check.is_unanimous();
         match draft {
@@ -120,12 +144,12 @@ impl AntiEntropy {
             Draft::Checks(checks) => checks.0.iter_mut().map(add_view).filter(|agrees| !agrees).count() == 0,
             Draft::Totals((totals, open)) => {
                 open.extend(me.core.open_payments(totals.body.to, turn.charter));
-                me.core.sign_totals(&turn.context(), totals)
+                fill_in_lines(turn, me, &mut totals.body) && me.core.sign_totals(&turn.context(), totals)
             }
             Draft::Challenge((challenge, nonces)) => {
                 self.held_checks.add_nonces_to(nonces);
                 me.core.add_to_challenge(&mut turn.context(), challenge, nonces);
-                self.note_refresh(turn, me);
+                self.note_refresh(turn, me, asker);
                 true
             }
         }
@@ -152,7 +176,7 @@ impl AntiEntropy {
         } else if stops > me.stops_left(turn, route.visited) {
             self.redraft_totals(turn, me, draft, route);
         } else if let Some(&next) = me.next_stops(turn, route.visited, stops).first() {
-            let urgency = urgency_of(&draft, route);
+            let (urgency, draft) = (urgency_of(&draft, route), without_lines(draft));
             turn.send(me.address_of(next), urgency, &Message::Sign { ward: me.ward, draft, route });
         }
     }

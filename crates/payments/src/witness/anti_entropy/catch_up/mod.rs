@@ -97,6 +97,13 @@ impl CatchUp {
         }
     }
 
+    /// Begins the next routine comparison, and gives the turn to a peer that should hold what this seat lacks.
+    pub fn compare_now_with(&mut self, turn: &Turn, peer: Seat) {
+        if self.waits.is_empty() {
+            (self.next_at, self.last_peer) = (turn.now, peer.checked_sub(1).or(Some(SEATS - 1)));
+        }
+    }
+
     /// Waits for this peer until `until` at most.
     fn hurry(&mut self, peer: Seat, until: Time) {
         if let Some(awaited) = self.waits.get_mut(&peer).and_then(|it| it.until.as_mut()) {
