@@ -11,7 +11,7 @@ use harrow_ledger::wallet::{Keyed, Payer, Verdict};
 
 use super::shared_fence::{has_large_market, is_in_large_crowd};
 use crate::message::Try;
-use crate::parameters::checks::CONGESTED_GAP;
+use crate::parameters::checks::{CONGESTED_GAP, PROMPT_TRIES};
 use crate::parameters::queries::BUSY_POLL;
 use crate::query::Query;
 use crate::turn::Turn;
@@ -68,6 +68,9 @@ impl Refusals {
         let awaits_close = spares_relays(turn, bustle)
             || is_left_over && turn.carrier.is_market_day() && has_large_market(turn, till.member);
         let query = self.query.get_or_insert(Query::from_try(turn.now, FIRST_TRY));
+        // What is left over from a market needs fresh totals too, and one answer can bring both.
+        let lacks_only_totals = lacks_only_totals
+            || is_common && is_left_over && turn.is_any_jam_on() && query.tries() < PROMPT_TRIES;
         let is_too_soon =
             lacks_only_totals && is_congested && query.has_asked_within(turn.now, CONGESTED_GAP);
         if query.due <= turn.now && (is_too_soon || is_common && awaits_close) {

@@ -8,6 +8,7 @@ use super::AntiEntropy;
 use crate::message::{Asker, Draft, Message, Route, Try};
 use crate::papers::{Checkpoint, ClosedBooks, Record};
 use crate::parameters::checkpoints::*;
+use crate::parameters::queries::DEFERRAL_MAX;
 use crate::turn::Turn;
 use crate::witness::replica::Replica;
 
@@ -16,8 +17,8 @@ pub struct Checkpointer {
     pub due: Time,
     /// The number of its next try. The first few are counted for the whole ward, and the rest for this seat.
     tries: u16,
-    /// How many more of its turns it lets pass, for as long as there is a jam.
-    turns_to_pass: u32,
+    /// Since when it has let its turns pass for a jam.
+    deferred_since: Option<Time>,
     /// The hash of the last checkpoint that the witness copied and could not go on from, and its charter's edition then.
     pub turned_down: Option<([u8; 32], u32)>,
     /// Neither that nor the witness's own follows the other, which takes three faulty seats. The next will follow both.
@@ -44,15 +45,17 @@ impl AntiEntropy {
             return;
         }
         self.schedule_checkpoint(turn, me);
-        if self.checkpointer.turns_to_pass > 0 && turn.is_any_jam_on() {
-            // Logs differ while records queue, so most tries fail.
-            self.checkpointer.turns_to_pass -= 1;
-        } else if me.is_awake()
+        // Logs differ while records queue, so most tries fail. One that succeeds without a lagging seat has that copy all
+        // the totals, which takes hours of the ward's airtime.
+        let deferred_since = &mut self.checkpointer.deferred_since;
+        *deferred_since = deferred_since.or(Some(turn.now)).filter(|_| turn.is_any_jam_on());
+        if deferred_since.is_none_or(|since| turn.now.since(since) >= DEFERRAL_MAX)
+            && me.is_awake()
             && !me.is_market_on(turn.now)
             && let Some(checkpoint) = self.draft_checkpoint(turn, me)
         {
             let attempt = Try { number: self.checkpointer.tries, is_urgent: false };
-            self.checkpointer.turns_to_pass = if turn.is_any_jam_on() { JAM_TURNS_PASSED } else { 0 };
+            self.checkpointer.deferred_since = None;
             self.checkpointer.tries = attempt.number.wrapping_add(1);
             let route = Route::new(Asker(me.address_of(me.seat)), attempt);
             self.begin_draft(turn, me, Draft::Checkpoint(checkpoint), route);

@@ -32,6 +32,14 @@ impl Question {
         self.heard_at + if self.ask.needs_fresh { HOLD_FOR_FRESH } else { HOLD }
     }
 
+    /// Whether it is urgent, but has waited so long that in a jam it may also wait for company. Hundreds of refusals are
+    /// asked about as a market closes.
+    fn is_left_over(&self, turn: &Turn) -> bool {
+        let is_old = self.ask.age_max_s.is_some_and(|it| u64::from(it) >= CONGESTED_GAP.as_secs());
+        let is_for_all = self.ask.needs_fresh && !self.ask.is_for_one_seat;
+        self.route.attempt.is_urgent && is_for_all && is_old && turn.is_any_jam_on()
+    }
+
     /// Whether the totals will do for a seat that learns of it at this time.
     fn has_totals(&self, turn: &Turn, me: &Replica, at: Time) -> bool {
         let age = me.core.age_of_totals(at, self.ask.nonce, turn.charter);
@@ -90,7 +98,8 @@ impl HeldChecks {
 impl AntiEntropy {
     pub(super) fn hear_ask_check(&mut self, turn: &mut Turn, me: &mut Replica, ask: AskCheck, route: Route) {
         let question = Question { ask, route, heard_at: turn.now, has_set_out: false };
-        let is_queued = !route.attempt.is_urgent && !self.held_checks.queue.is_empty();
+        let is_left_over = question.is_left_over(turn);
+        let is_queued = is_left_over || !route.attempt.is_urgent && !self.held_checks.queue.is_empty();
         let seen_at = turn.now + SHARED_TRIP * is_queued.into();
         if turn.charter.member(ask.member).ward != me.ward {
             return;
@@ -106,7 +115,9 @@ impl AntiEntropy {
             self.demand_refresh(turn, me, (since, allowed_at), route.attempt, ask.is_for_one_seat);
         let held = &mut self.held_checks.questions;
         held.retain(|it| (it.ask.member, it.route.asker) != (ask.member, route.asker));
-        if refresh_at < question.deadline() && held.len() < HELD_MAX {
+        if is_left_over {
+            self.queue_check(question);
+        } else if refresh_at < question.deadline() && held.len() < HELD_MAX {
             held.push(question);
         } else if !ask.needs_fresh {
             self.answer_check(turn, me, question);
@@ -132,16 +143,18 @@ impl AntiEntropy {
     fn answer_check(&mut self, turn: &mut Turn, me: &mut Replica, question: Question) {
         let (Question { ask, mut route, .. }, HeldChecks { bucket, queue, .. }) =
             (question, &mut self.held_checks);
-        if !route.attempt.is_urgent && !ask.is_for_one_seat {
+        if question.is_left_over(turn) {
+            return self.queue_check(question);
+        } else if !route.attempt.is_urgent && !ask.is_for_one_seat {
             if turn.now < bucket.next_token_at(INTERVAL, BURST) {
                 return self.queue_check(question);
             }
             bucket.draw(turn.now, INTERVAL, BURST);
-            queue.retain(|it| it.ask.member != ask.member);
             route.attempt.is_urgent = !turn.is_too_busy_for_check(true);
         }
         let mut check = Check::new(ask.member, ask.nonce);
         if !ask.is_for_one_seat {
+            queue.retain(|it| it.ask.member != ask.member);
             self.begin_draft(turn, me, Draft::Check(check), route);
         } else if me.core.add_view(&turn.context(), &mut check) {
             self.deliver_draft(turn, me, Draft::Check(check), route);
@@ -152,7 +165,7 @@ impl AntiEntropy {
     fn queue_check(&mut self, question: Question) {
         let queue = &mut self.held_checks.queue;
         match queue.iter_mut().find(|it| it.ask.member == question.ask.member) {
-            Some(earlier) => *earlier = Question { has_set_out: earlier.has_set_out, ..question },
+            Some(earlier) => *earlier = Question { ask: question.ask, route: question.route, ..*earlier },
             None => queue.push(question),
         }
     }
@@ -162,7 +175,14 @@ impl AntiEntropy {
     fn share_checks(&mut self, turn: &mut Turn, me: &mut Replica) {
         let (HeldChecks { queue, next_draft, .. }, mut checks) = (&mut self.held_checks, Checks::default());
         let (seen_at, is_busy) = (turn.now + SHARED_TRIP, turn.carrier.is_market_day() || turn.is_queueing());
-        for question in queue.iter_mut().filter(|_| !is_busy) {
+        // Where several wait, more will come, and the peers need time to fetch the totals too.
+        let urgent = Vec::from_iter(queue.iter().filter(|it| it.route.attempt.is_urgent));
+        let is_ripe =
+            urgent.len() == 1 || urgent.iter().any(|it| turn.now.since(it.heard_at) >= URGENT_GATHERING);
+        let is_urgent = is_ripe && !turn.carrier.is_market_day();
+        for question in
+            queue.iter_mut().filter(|it| if it.route.attempt.is_urgent { is_urgent } else { !is_busy })
+        {
             if !question.ask.needs_fresh || question.has_totals(turn, me, seen_at) {
                 let mut check = Check::new(question.ask.member, question.ask.nonce);
                 me.core.add_view(&turn.context(), &mut check);
@@ -176,7 +196,7 @@ impl AntiEntropy {
         if checks.0.is_empty() {
             return next_draft.0 = turn.after_about(BUSY_POLL);
         }
-        let attempt = Try { number: next_draft.1, is_urgent: false };
+        let attempt = Try { number: next_draft.1, is_urgent };
         *next_draft = (turn.now + SHARED_RETRY.after(attempt.number.into()), attempt.number.wrapping_add(1));
         self.begin_draft(turn, me, Draft::Checks(checks), Route::new(Asker(me.address_of(me.seat)), attempt));
     }
