@@ -58,6 +58,26 @@ fn a_pending_payment_that_the_history_shows_as_made_does_not_wait_out_a_jam() {
 }
 
 #[test]
+fn among_queueing_relays_a_handset_asks_three_witnesses_at_a_time_for_its_history() {
+    let mut exchange = Exchange::new();
+    exchange.scarcity_at_home = 0.9;
+    let silent = exchange.witnesses(ANN)[..4].to_vec();
+    exchange.lose(move |from, to, it| {
+        silent.contains(&from) && to == handset(ANN) && matches!(it, Message::History { .. })
+    });
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, VENDOR, 20);
+    for _ in 0..4 * 60 {
+        let since = exchange.said.len();
+        exchange.wait_s(60);
+        let is_repeat =
+            |it: &Message| matches!(it, Message::AskHistory { attempt, .. } if attempt.number > 0);
+        assert!(count_said(&exchange, since, is_repeat) <= 3);
+    }
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+}
+
+#[test]
 fn in_a_jam_a_blank_handset_comes_to_ask_for_its_history_once_an_hour() {
     let mut exchange = Exchange::new();
     exchange.is_jammed = true;
@@ -458,7 +478,7 @@ fn a_backfill_that_has_given_up_waiting_for_a_jam_is_seldom_asked_for_again_unti
 }
 
 #[test]
-fn in_a_jam_a_ward_whose_checkpoints_fail_tries_about_once_an_hour_and_at_once_afterwards() {
+fn in_a_jam_a_ward_tries_for_a_checkpoint_only_after_twelve_hours_and_at_once_afterwards() {
     let mut exchange = Exchange::new();
     exchange.is_jammed = true;
     exchange.lose(|_, _, it| drafts_checkpoint(it));
@@ -469,8 +489,9 @@ fn in_a_jam_a_ward_whose_checkpoints_fail_tries_about_once_an_hour_and_at_once_a
         exchange.wait_s(seconds);
         exchange.said.iter().filter(|(.., it)| drafts_checkpoint(it)).count()
     };
-    let tries = tries_in(&mut exchange, 14 * HOUR);
-    assert!((7..=21).contains(&tries), "{tries} tries");
+    assert_eq!(tries_in(&mut exchange, 9 * HOUR), 0);
+    let tries = tries_in(&mut exchange, 5 * HOUR);
+    assert!((1..=7).contains(&tries), "{tries} tries");
     exchange.is_jammed = false;
     assert!(tries_in(&mut exchange, 600) > 0);
 }

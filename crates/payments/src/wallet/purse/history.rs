@@ -6,7 +6,7 @@ use harrow_base::Time;
 use harrow_charter::{Address, MemberId, SEATS};
 use harrow_ledger::wallet::{CaughtUp, HistoryReader, Payer};
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::message::{Message, Nonce, Request, Try};
 use crate::papers::{Bypass, HistoryAnswer, SignedOrder};
@@ -42,6 +42,7 @@ fn poll(turn: &mut Turn, query: &mut Query) -> Option<Try> {
 
 /// The first try goes to the three nearest witnesses, and later ones to all that have not answered. Among busy relays
 /// two tries in three go to one witness, who answers for three. A liar can swallow those, but not the third.
+/// Seven copies of that would crowd each other out in a queue, so there it goes to three at most.
 fn ask(turn: &mut Turn, reader: &mut HistoryReader, attempt: Try) {
     if attempt.number > 1 {
         reader.narrow();
@@ -59,7 +60,14 @@ fn ask(turn: &mut Turn, reader: &mut HistoryReader, attempt: Try) {
         let to = seat.map_or(Address::Ward(charter.member(member).ward), |&it| Address::Relay(witnesses[it]));
         return turn.send(to, attempt.urgency(), &question);
     }
-    for seat in seats.into_iter().take(if attempt.number == 0 { VOUCHERS } else { SEATS }) {
+    if attempt.number == 0 {
+        seats.truncate(VOUCHERS);
+    } else if turn.is_queueing() {
+        seats.shuffle(turn.dice);
+        seats.sort_by_key(|&it| answered.contains(it));
+        seats.truncate((1 + VOUCHERS.saturating_sub(answered.count()).max(1)).min(VOUCHERS));
+    }
+    for seat in seats {
         turn.send(Address::Relay(witnesses[seat]), attempt.urgency(), &question);
     }
 }
