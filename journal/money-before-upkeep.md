@@ -33,7 +33,7 @@ The lines have to cross once. They crossed more often for three reasons, none of
 | change | its own gain |
 |---|---|
 | A seat that lacks a peer's totals compares logs with that peer, for as long as the peer may be asking | Upkeep of 705 s for 1,012, and 1,835 texts undelivered at 16:00 for 2,257. That is `real-day` 17 with only its last hour of trade, forked at the close |
-| Of challenges that go round together the lowest seat's wins, as in a ring's leader election. A first challenge is a first try | Stories only |
+| Of challenges that go round together the lowest seat's wins, as in a ring's leader election. The first challenge after a market is a first try | Stories only |
 | Lines go round the signers as bare names, and each fills them in from its books | A line takes 13 bits for about 100, so a draft of 30 is one frame for three. Counted, and not timed |
 | In a jam a left-over refusal asks for fresh totals at once, and waits in the seat's queue until they are there | Stories only: three refusals take three questions and one draft |
 | In a jam a checkpoint waits 12 hours. That replaces one try an hour | Stories only |
@@ -47,6 +47,10 @@ FULL
 
 **Long totals as texts.** A piece crossed the valley for about half the airtime, but took up to two hours. The seats asked again meanwhile, so upkeep was 1,518 s for 705, and 3,584 texts were undelivered at 18:30 for 2,601.
 To put upkeep later in the queue makes it dearer, unless its asker also waits longer, and then a refusal takes all night.
+
+**A first try for each new question.** A liar who widens every ceiling makes the handset ask anew each time, so no try ever left it out. `a_balance_is_checked_though_a_liar_widens_every_draft` caught that.
+
+**Twenty minutes' wait for a question that is alone in the queue.** `in_a_jam_a_payment_that_waits_for_a_check…` caught that. Both were mended after the days above were played.
 
 **No refresh in a jam of the ledger's,** which is the fourth patch below with a bound. It was built and not taken. In this run there was no word of such a jam by 18:00, though 871 payments were overdue, so it would have done nothing.
 Word of a jam of texts is on all evening even on a plain day, so to wait for that would hold every refusal until morning.
