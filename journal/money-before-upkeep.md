@@ -41,7 +41,10 @@ The lines have to cross once. They crossed more often for three reasons, none of
 
 The machine was too full to fork each of the rest from one morning. They were played together:
 
-FULL
+| whole days, three lucks | before | after |
+|---|---|---|
+| `market-day` 17: relay ms for each payment | 359, 359, 347 | 330, 335, 337 |
+| Its p99, s | 107, 104, 106 | 107, 104, 106 |
 
 ## What failed
 
