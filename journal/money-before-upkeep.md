@@ -7,7 +7,7 @@ Every figure is one run with stand-in signatures unless it says otherwise. A pro
 
 ## What the upkeep is
 
-`real-day-failure` 17 at `ffb7a41b`, from 14:00 to 18:00. The relays sent for about 6,500 s in all.
+`real-day-failure` 17 at `ffb7a41b`, from 14:00 to 18:00. The relays sent for about 6,600 s in all.
 
 | message | relay s | why |
 |---|--:|---|
@@ -41,21 +41,36 @@ The lines have to cross once. They crossed more often for three reasons, none of
 
 The machine was too full to fork each of the rest from one morning. They were played together:
 
-| whole days, three lucks | before | after |
-|---|---|---|
-| `market-day` 17: relay ms for each payment | 359, 359, 347 | 330, 335, 337 |
-| Its p99, s | 107, 104, 106 | 107, 104, 106 |
+| whole days, three lucks | relay ms a payment | payments' p99, s | texts' p90 while trading, s | texts left |
+|---|---|---|---|---|
+| `market-day` 17, before | 359, 359, 347 | 107, 104, 106 | 5,829, 5,653, 5,582 | 0 |
+| After | 330, 335, 337 | 107, 104, 106 | 5,672, 5,627, 5,522 | 0 |
+| `real-day-failure` 17, before | 594, 528, 753 | 15,020, 10,678, 48,019 | 29,335, 25,677, 35,942 | 3,282, 2,576, 8,449 |
+| After | 557, 540, 645 | 14,443, 12,817, 42,597 | 27,335, 25,679, 29,592 | 2,500, 2,144, 4,603 |
+| `real-day-failure` 18, before | 416, 423, 537 | 4,714, 8,108, 14,001 | 15,036, 16,121, 20,647 | 0 |
+| After | 388, 401, 484 | 4,714, 7,862, 13,297 | 13,608, 13,912, 17,695 | 0 |
+| `market-day-storm` 17, before | 752, 824, 915 | 17,440, 29,692, 28,646 | 21,170, 22,191, 25,810 | 0, 12, 1 |
+| After | 694, 643, 664 | 12,597, 11,915, 16,403 | 16,563, 14,640, 17,781 | 0 |
+
+A payment costs less in eleven pairs of twelve. The last refusal of `market-day` came up to an hour later.
+These days were played before a question for the history could be answered for three seats at once, which now does most of the last change's work.
+
+**Valley 17's failing day still leaves thousands of texts 12 hours after the last was written.** From 17:00 to 18:00, before these changes, upkeep was a fifth of its busiest relays' airtime, and so were hop acks. No cut in upkeep alone would be enough.
 
 ## What failed
 
 **Long totals as texts.** A piece crossed the valley for about half the airtime, but took up to two hours. The seats asked again meanwhile, so upkeep was 1,518 s for 705, and 3,584 texts were undelivered at 18:30 for 2,601.
 To put upkeep later in the queue makes it dearer, unless its asker also waits longer, and then a refusal takes all night.
 
+**Three quarters of the texts' share for the ledger, on every band.** That is the fifth patch below, with a floor of a quarter for the post. It changes the morning's luck, and did not win.
+On top of the changes above, the p99s were 15,292, 18,128 and 5,305 s on the failing day of valley 17, 8,659, 12,502 and 7,418 s in valley 18, and 10,955, 18,239 and 4,792 s in the storm. Five of those nine are worse than without it.
+Three lucks cannot rule out a gain: forks from one afternoon could. The commit is *Give the ledger three quarters of the texts' share on every band*. So the order of a relay's queue is as it was.
+
 **A first try for each new question.** A liar who widens every ceiling makes the handset ask anew each time, so no try ever left it out. `a_balance_is_checked_though_a_liar_widens_every_draft` caught that.
 
 **Twenty minutes' wait for a question that is alone in the queue.** `in_a_jam_a_payment_that_waits_for_a_check…` caught that. Both were mended after the days above were played.
 
-**No refresh in a jam of the ledger's,** which is the fourth patch below with a bound. It was built and not taken. In this run there was no word of such a jam by 18:00, though 871 payments were overdue, so it would have done nothing.
+**No refresh in a jam of the ledger's,** which is the fourth patch below with a bound. It was built and not taken. In this run there was no word of such a jam by 18:00, though hundreds of payments were overdue, so it would have done nothing.
 Word of a jam of texts is on all evening even on a plain day, so to wait for that would hold every refusal until morning.
 
 ## The 2% since 0.6.0
@@ -65,7 +80,7 @@ Word of a jam of texts is on all evening even on a plain day, so to wait for tha
 - **It is the question before a first text (824).** By 07:30 in valley 17, 1,660 handsets had asked 1,983 times. The questions took 43 s and the answers 184, without their hop acks.
   Each is asked once after a start, and the simulator starts every handset at midnight. None is asked while a market is on, and the busiest relays then spend a seventh of their budget.
   It was not won back. No way was found to ask less that does not take a text on a handset which may have been replaced.
-- **The longer totals (802) cost nothing until a seat copies them,** and none did before the close. After it, one that a checkpoint had left behind did. That is what the checkpoint's deferral is for.
+- **The longer totals (802) cost nothing until a seat copies them,** and on the failing day nine pages were copied before the close. After it, a seat that a checkpoint had left behind had to copy them all. That is what the checkpoint's deferral is for.
 
 ## The earlier trials
 
