@@ -1,9 +1,9 @@
 # Reaching the payee
 
 A payment can be final and still unknown to its payee for hours. This is the `missed` phase. Two changes were kept: **the aggregator stands where the whole market hears it,** and
-**a till that has missed calls asks each ward what it lacks.** The first takes a wide market's p99 from about 2,000 s to about 350 s in three valleys of four. The second only halves its tail.
+**a till that has missed calls asks each ward what it lacks.** The first takes a wide market's p99 from about 40 minutes to about 7. The second only halves its tail.
 
-Every figure is a single run with stand-in signatures, and luck alone moves a p99 twofold. Runs were stopped, so counts of payments over an hour are floors.
+Every figure is a single run with stand-in signatures, and luck alone moves a p99 twofold. Most runs were stopped, so counts of payments over an hour are floors.
 
 ## The problem
 
@@ -51,6 +51,16 @@ One that hears over 3% so is *reluctant*, as a stallholder already was. That add
 | 6 | 65, 65, 65 | 50, 50, 50 | 2,118, 1,707, 1,979 | 282, 329, 393 | 245, then 219 | 5,118, then 2,396 |
 
 The mean `missed` fell from 37–87 s to 3–26 s, and texts' median by a fifth to a third. Valley 4 still has a long tail, which was not traced.
+
+The edge alone was then played to the end, with three lucks, on the two edited wide markets and on the reference failure day.
+
+| p99, s | before | after |
+|---|---|---|
+| Wide, valley 2 | 1,980, 1,892, 2,879 | 481, 493, 338 |
+| Wide, valley 4 | 2,611, 2,669, 2,670 | 373, 485, 497 |
+| `real-day-failure` 17 | 15,020, 10,678, 48,019 | 12,589, 67,887, 3,433 |
+
+So the aim of five minutes is not met.
 
 On other days the payer is at the edge in 25 to 75 payments of some 16,000. The reference `market-day` 17, played to the end, gave 44 / 72 / 102 and 44 / 71 / 98 s, for 44 / 72 / 104 and 44 / 73 / 106.
 `real-day-failure` 17, forked, gave p99s of 6,840, 7,533, 5,945 and 4,204 s, for 5,866, 3,970, 3,245 and 5,498. That looks worse, but a run in which neither change did anything beyond waking a till went from 231 to 364 s at p50. So no harm is shown there, and none is ruled out.
