@@ -34,6 +34,8 @@ impl Message {
             | Self::WantReceipt { .. }
             | Self::Missed { .. }
             | Self::Unseen { .. }
+            | Self::Lengthen { .. }
+            | Self::WantKeeper { .. }
             | Self::AskHistory { .. }
             | Self::Testify { .. }
             | Self::Lacking { .. }

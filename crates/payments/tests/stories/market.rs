@@ -32,7 +32,7 @@ pub fn announce(exchange: &mut Exchange, ward_of: MemberId, orders: u8) {
 }
 
 fn is_in_room(message: &Message) -> bool {
-    matches!(message, Message::Offer { .. } | Message::Roll { .. })
+    matches!(message, Message::Offer { .. } | Message::Roll { .. } | Message::Orders { .. })
 }
 
 /// When each batch left in the next while, from whom, and with how many orders.

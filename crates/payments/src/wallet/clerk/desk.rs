@@ -25,6 +25,8 @@ pub struct Plan {
     pub interval: Duration,
     /// The least in any.
     pub stay: Duration,
+    /// When the batch is to join the ward's queue, if that is later. It is with a keeper meanwhile.
+    pub kept_until: Option<Time>,
 }
 
 impl Plan {
@@ -38,6 +40,34 @@ pub struct Close {
     pub successor: Option<MemberId>,
 }
 
+/// The orders that are to go to the ward.
+pub struct Closed {
+    pub orders: Vec<SignedOrder>,
+    pub kept_until: Option<Time>,
+}
+
+/// The signatures that have been checked for one batch.
+pub struct Checks {
+    since: Time,
+    count: u32,
+}
+
+impl Checks {
+    pub fn new(since: Time) -> Self {
+        Self { since, count: 0 }
+    }
+
+    /// Signatures are not checked as a rule, but a forged offer must not be able to push out a true one.
+    pub fn may_replace(&mut self, turn: &Turn, held: &SignedOrder, offer: &SignedOrder) -> bool {
+        let reach = |signed: &SignedOrder| (signed.order.seq, signed.last().seq);
+        if reach(offer) <= reach(held) || CHECK_GAP * self.count > turn.now.since(self.since) {
+            return false;
+        }
+        self.count += 1;
+        turn.verifier.verify(&[offer.claim(turn.charter)], &offer.signature)
+    }
+}
+
 pub struct Desk {
     ward: WardId,
     /// Picked by chance, to break a tie between two aggregators.
@@ -47,7 +77,7 @@ pub struct Desk {
     opened_at: Time,
     called_at: Time,
     call_at: Option<Time>,
-    checks: u32,
+    checks: Checks,
     /// The payers who have offered lately, and in how many more calls to name each.
     taken: BTreeMap<MemberId, u8>,
 }
@@ -70,7 +100,7 @@ impl Desk {
             opened_at: now,
             called_at: now,
             call_at: None,
-            checks: 0,
+            checks: Checks::new(now),
             taken,
         };
         desk.call_roll(turn, bustle, None);
@@ -108,12 +138,16 @@ impl Desk {
         let last_call = Band::of(turn).call_gap * LAST_CALLS;
         let is_busy = self.orders.len() >= BUSY_ORDERS
             && turn.now.since(self.opened_at) < last_call * self.orders.len() as u32;
+        // In a rush it is full before long, and the channels have no room for a handover.
+        if let Some(until) = self.plan.kept_until.take_if(|_| is_busy) {
+            self.plan.leaves_at = self.plan.leaves_at.max(until);
+        }
         let has_room = self.has_room(turn, offer);
         // A busy room must not be left without an aggregator, so the last to come is named the next.
         let is_last = !has_room || is_busy && self.plan.leaves_at < turn.now + last_call;
         match self.orders.iter().position(|held| held.order.payer == payer) {
             Some(place) if self.orders[place] == offer => {}
-            Some(place) if has_room && self.may_replace(turn, self.orders[place], &offer) => {
+            Some(place) if has_room && self.checks.may_replace(turn, &self.orders[place], &offer) => {
                 self.orders[place] = offer
             }
             Some(_) => return (!has_room && may_succeed).then_some(Close { successor: None }),
@@ -139,15 +173,17 @@ impl Desk {
         yields
     }
 
-    pub fn close(mut self, turn: &mut Turn, bustle: &Bustle, close: Close) -> Vec<SignedOrder> {
+    pub fn close(mut self, turn: &mut Turn, bustle: &Bustle, close: Close) -> Closed {
         self.plan.leaves_at = turn.now;
+        self.plan.kept_until.take_if(|until| *until <= turn.now);
         self.call_roll(turn, bustle, Some(close));
-        self.orders
+        Closed { orders: self.orders, kept_until: self.plan.kept_until }
     }
 
     fn call_roll(&mut self, turn: &mut Turn, bustle: &Bustle, close: Option<Close>) {
         let is_last = close.is_some();
-        let own_gaps = if is_last { gaps_for(self.orders.len()) } else { 0.0 };
+        let own_gaps =
+            if is_last && self.plan.kept_until.is_none() { gaps_for(self.orders.len()) } else { 0.0 };
         let call = RollCall {
             ward: self.ward,
             clerk: self.name,
@@ -169,16 +205,6 @@ impl Desk {
         (self.called_at, self.call_at) = (turn.now, None);
     }
 
-    /// Signatures are not checked as a rule, but a forged offer must not be able to push out a true one.
-    fn may_replace(&mut self, turn: &Turn, held: SignedOrder, offer: &SignedOrder) -> bool {
-        let reach = |signed: &SignedOrder| (signed.order.seq, signed.last().seq);
-        if reach(offer) <= reach(&held) || CHECK_GAP * self.checks > turn.now.since(self.opened_at) {
-            return false;
-        }
-        self.checks += 1;
-        turn.verifier.verify(&[offer.claim(turn.charter)], &offer.signature)
-    }
-
     /// It begins another frame only if, at its rate so far, it will use that well, and it has the airtime.
     fn has_room(&self, turn: &Turn, offer: SignedOrder) -> bool {
         let others = self.orders.iter().filter(|held| held.order.payer != offer.order.payer);
@@ -187,7 +213,8 @@ impl Desk {
         let (Some(needed), Some(before)) = (needed, length(turn, &self.orders)) else { return false };
         let gathered = before.saturating_sub(length(turn, &[offer]).unwrap_or(0));
         let wanted = turn.now.since(self.opened_at).mul_f32(LAST_FRAME_SHARE * capacity(turn, 1) as f32);
-        let is_worth_it = self.plan.leaves_at.since(turn.now) * gathered as u32 >= wanted;
+        let is_worth_it =
+            self.plan.kept_until.is_some() || self.plan.leaves_at.since(turn.now) * gathered as u32 >= wanted;
         frames(before) >= Some(needed)
             || is_worth_it && turn.carrier.reserve() >= FRAME_AIRTIME * needed as u32
     }

@@ -10,9 +10,10 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 use rand::Rng;
 
-use super::desk::{Close, Desk, Plan};
+use super::desk::{Close, Closed, Desk, Plan};
 use crate::message::{Message, RollCall};
 use crate::papers::SignedOrder;
+use crate::parameters::keeping::SHOPPERS_STAY;
 use crate::parameters::pacing::{Band, INTERVAL_MAX};
 use crate::parameters::rooms::*;
 use crate::turn::Turn;
@@ -79,10 +80,19 @@ impl Room {
         }
     }
 
-    pub fn enter(&mut self, turn: &mut Turn, order: SignedOrder, leaves_at: Time, is_reluctant: bool) {
+    pub fn enter(
+        &mut self,
+        turn: &mut Turn,
+        order: SignedOrder,
+        leaves_at: Time,
+        is_reluctant: bool,
+        bustle: &Bustle,
+    ) {
+        let kept_until = bustle.needs_keeper(turn, self.ward).then_some(leaves_at);
+        let leaves_at = if kept_until.is_some() { turn.now + SHOPPERS_STAY } else { leaves_at };
         let interval = leaves_at.since(turn.now);
         let stay = if is_reluctant { Duration::ZERO } else { interval.mul_f32(Band::of(turn).stay_share) };
-        (self.plan, self.is_reluctant) = (Plan { leaves_at, interval, stay }, is_reluctant);
+        (self.plan, self.is_reluctant) = (Plan { leaves_at, interval, stay, kept_until }, is_reluctant);
         self.put(turn, order, false);
     }
 
@@ -104,7 +114,8 @@ impl Room {
     }
 
     pub fn close_early(&mut self, now: Time) {
-        if let Duty::Clerk(desk) = &mut self.duty { &mut desk.plan } else { &mut self.plan }.leaves_at = now;
+        let plan = if let Duty::Clerk(desk) = &mut self.duty { &mut desk.plan } else { &mut self.plan };
+        (plan.leaves_at, plan.kept_until) = (now, None);
     }
 
     /// Takes an order back, because its number is settled or it is being replaced.
@@ -118,7 +129,7 @@ impl Room {
     }
 
     /// Returns the orders that are ready to go to the ward.
-    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) -> Option<Vec<SignedOrder>> {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) -> Option<Closed> {
         self.due().filter(|&due| due <= turn.now)?;
         match &mut self.duty {
             Duty::Away => {}
@@ -132,7 +143,7 @@ impl Room {
             }
             Duty::Offering(offers) if offers.made >= OFFERS_MAX + offers.rivals.min(CRUSH_OFFERS_MAX) => {
                 (self.duty, self.addenda) = (Duty::Away, Vec::new());
-                return Some(take(&mut self.tray));
+                return Some(Closed { orders: take(&mut self.tray), kept_until: self.plan.kept_until });
             }
             &mut Duty::Offering(offers) if self.tray.is_empty() || !offers.is_room_empty(turn) => {
                 self.offer(turn, offers)
@@ -176,12 +187,7 @@ impl Room {
     }
 
     /// Returns the batch, if this offer closes it. An addendum closes none.
-    pub fn hear_offer(
-        &mut self,
-        turn: &mut Turn,
-        message: &Message,
-        bustle: &Bustle,
-    ) -> Option<Vec<SignedOrder>> {
+    pub fn hear_offer(&mut self, turn: &mut Turn, message: &Message, bustle: &Bustle) -> Option<Closed> {
         let &Message::Offer { order, is_reluctant, is_addendum } = message else { return None };
         let is_stray = is_addendum && !self.holds(order.order.payer);
         match &mut self.duty {
@@ -226,13 +232,20 @@ impl Room {
 
     fn take_over(&mut self, turn: &mut Turn, offers: Offers, bustle: &Bustle) {
         let for_rivals = STAY_MIN * (1 + offers.rivals.min(STAY_RIVALS_MAX));
-        let stay = self.plan.stay.max(for_rivals).max(bustle.queue_wait(turn, self.ward).min(INTERVAL_MAX));
-        let plan = Plan { leaves_at: self.plan.leaves_at.max(turn.now + stay), ..self.plan };
+        let mut plan = self.plan;
+        plan.leaves_at = plan.leaves_at.max(turn.now + plan.stay.max(for_rivals));
+        // A batch had better fill than wait in the queue.
+        let filled_at = turn.now + bustle.queue_wait(turn, self.ward).min(INTERVAL_MAX);
+        if plan.kept_until.is_some() || bustle.needs_keeper(turn, self.ward) {
+            plan.kept_until = plan.kept_until.max(Some(filled_at));
+        } else {
+            plan.leaves_at = plan.leaves_at.max(filled_at);
+        }
         self.addenda.clear();
         self.duty = Duty::Clerk(Desk::open(turn, self.ward, take(&mut self.tray), plan, bustle));
     }
 
-    fn close(&mut self, turn: &mut Turn, bustle: &Bustle, close: Close) -> Option<Vec<SignedOrder>> {
+    fn close(&mut self, turn: &mut Turn, bustle: &Bustle, close: Close) -> Option<Closed> {
         let Duty::Clerk(desk) = replace(&mut self.duty, Duty::Away) else { return None };
         Some(desk.close(turn, bustle, close))
     }
