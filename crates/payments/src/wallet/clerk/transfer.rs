@@ -166,10 +166,11 @@ impl Clerk {
         let Some(waiting) = self.waiting() else { return false };
         let given = waiting.remove(turn, |it| names.contains(&ChainName::of(it)));
         self.sent.retain(|it| !it.is_emptied());
-        if !given.is_empty() && self.waiting().is_none() {
-            self.transfer = Transfer::IDLE;
-        } else if let Transfer::Giving { left, due, .. } = &mut self.transfer {
-            (*left, *due) = (Vec::new(), turn.now);
+        if !given.is_empty() {
+            let is_spent = turn.carrier.reserve() < CHAIN_AIRTIME * ROOM_MIN as u32;
+            let rest = if is_spent { SEEK_AGAIN } else { FRAME_WAIT };
+            let until = if self.waiting().is_some() { turn.now + rest } else { turn.now };
+            (self.transfer, self.keeper) = (Transfer::Idle { until }, Some(from));
         }
         for chain in Vec::from_iter(given.iter().filter(|it| self.household.contains(&it.order.payer))) {
             self.entrusted.add(chain, from, turn.now, true);
@@ -213,14 +214,8 @@ impl Clerk {
             }
             (Transfer::Giving { keeper, .. }, Some(_)) => {
                 self.keeper = Some(keeper);
-                Transfer::Idle {
-                    until: now
-                        + if turn.carrier.reserve() < CHAIN_AIRTIME * ROOM_MIN as u32 {
-                            SEEK_AGAIN
-                        } else {
-                            FRAME_WAIT
-                        },
-                }
+                // It may need its airtime to send the batch after all.
+                Transfer::Idle { until: now + VAIN_WAIT }
             }
             (Transfer::Answering { giver, vacancy, .. }, _) => {
                 let (name, room) = (turn.dice.random(), room.try_into().unwrap_or(u8::MAX));
