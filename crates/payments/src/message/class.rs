@@ -35,7 +35,7 @@ impl Message {
             | Self::Missed { .. }
             | Self::Unseen { .. }
             | Self::Lengthen { .. }
-            | Self::WantKeeper { .. }
+            | Self::WantCustodian { .. }
             | Self::AskHistory { .. }
             | Self::Testify { .. }
             | Self::Lacking { .. }

@@ -6,7 +6,7 @@ use harrow_charter::{Address, MemberId, Urgency};
 use rand::Rng;
 
 use crate::message::{Message, Vacancy};
-use crate::parameters::keeping::*;
+use crate::parameters::custody::*;
 use crate::turn::Turn;
 
 #[derive(Default)]
@@ -41,10 +41,10 @@ impl Stall {
     /// How long it leaves the others to answer first. `None` if one of them most likely will.
     pub fn wait_to_answer(&self, turn: &mut Turn, vacancy: &Vacancy) -> Option<Duration> {
         let silences =
-            vacancy.tries.min(TRIES).checked_sub(KEEPERS_TRIES).filter(|_| self.is_open(turn.now))?;
+            vacancy.tries.min(TRIES).checked_sub(CUSTODIANS_TRIES).filter(|_| self.is_open(turn.now))?;
         let briskness = (self.sales(turn.now) / QUIET_SALES).max(1.0);
         let spread = STALLS_SPREAD.mul_f32(briskness * briskness) / EAGERNESS.pow(silences.into());
-        Some(KEEPERS_SPREAD + spread.mul_f32(turn.dice.random())).filter(|&wait| wait < STALLS_WAIT)
+        Some(CUSTODIANS_SPREAD + spread.mul_f32(turn.dice.random())).filter(|&wait| wait < STALLS_WAIT)
     }
 
     pub fn due(&self) -> Option<Time> {

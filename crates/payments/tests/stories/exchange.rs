@@ -133,6 +133,7 @@ struct Network {
     market: Option<f32>,
     scarcity_at_home: f32,
     strain_at_home: f32,
+    listened_for: Duration,
     is_jammed: bool,
     are_texts_jammed: bool,
     is_market_ebbing: bool,
@@ -167,6 +168,10 @@ impl Carrier for Network {
 
     fn are_texts_jammed(&self) -> bool {
         self.are_texts_jammed
+    }
+
+    fn listened_for(&self) -> Duration {
+        self.listened_for
     }
 
     fn is_jammed(&self) -> bool {
@@ -245,6 +250,8 @@ pub struct Exchange {
     /// That of the relays round whoever is in no crowd.
     pub scarcity_at_home: f32,
     pub strain_at_home: f32,
+    /// From when these listen where the crowd does. All others always have.
+    pub listens_from: BTreeMap<Address, Time>,
     /// Whether every node has word of a jam somewhere.
     pub is_jammed: bool,
     pub are_texts_jammed: bool,
@@ -328,6 +335,7 @@ impl Exchange {
             is_home_out_of_earshot: false,
             scarcity_at_home: 0.0,
             strain_at_home: 0.0,
+            listens_from: BTreeMap::new(),
             is_jammed: false,
             are_texts_jammed: false,
             is_held_wanted: None,
@@ -480,6 +488,7 @@ impl Exchange {
                 market: self.market.filter(|_| !self.at_home.contains(&node)),
                 scarcity_at_home: self.scarcity_at_home,
                 strain_at_home: self.strain_at_home,
+                listened_for: self.listens_from.get(&node).map_or(Duration::MAX, |&at| self.now.since(at)),
                 is_jammed: self.is_jammed,
                 are_texts_jammed: self.are_texts_jammed,
                 is_market_ebbing: self.is_market_ebbing,

@@ -1,14 +1,14 @@
 //! Batches of several frames: out to the ward in parts, and back to the market in parts.
 
-use harrow_base::RequestId;
+use harrow_base::{Duration, RequestId};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::certificates;
 use harrow_ledger::papers::{Batch, Certificate, Order, PaidFor, Record, SaleNumber, SignedOrder, Wire};
-use harrow_payments::message::Message;
+use harrow_payments::message::{Load, Message, Spare};
 use harrow_payments::parts::Part;
 use harrow_payments::wallet::Outcome::Completed;
 
-use crate::cheats::order;
+use crate::cheats::{order, signed_by};
 use crate::exchange::*;
 use crate::market::{STRANGER, market_of};
 
@@ -99,6 +99,25 @@ fn whichever_part_is_lost_on_the_way_one_more_makes_up_for_it() {
         let parts = parts_sent(&exchange);
         assert_eq!(parts.len(), usize::from(parts[0].count) + 1, "part {lost}");
     }
+}
+
+#[test]
+fn a_part_that_dry_relays_are_slow_with_is_not_sent_again() {
+    let (mut exchange, request) = gather();
+    exchange.lose(|_, _, message| is_part(message, 1));
+    exchange.wait_until_said(|it| is_part(it, 0));
+    let certificate = signed_by(&exchange, order(DAN, 9, CAT, 100), 5);
+    let load = Some(Load::new(Spare::of(Duration::ZERO), 0.0));
+    exchange.say(STRANGER, Address::Nearby, Message::Cry { certificate, load });
+    exchange.wait_until_said(|it| matches!(it, Message::WantParts { .. }));
+    exchange.wait_s(10);
+    exchange.heal();
+    let (ward, part) = (exchange.charter.member(ANN).ward, parts_sent(&exchange).remove(1));
+    let sent = parts_sent(&exchange).len();
+    assert_eq!(sent, usize::from(part.count));
+    exchange.say(handset(ANN), Address::Ward(ward), Message::Part { ward, part });
+    exchange.wait_s(300);
+    assert_eq!((exchange.outcome(request), parts_sent(&exchange).len()), (Some(Completed), sent + 1));
 }
 
 #[test]

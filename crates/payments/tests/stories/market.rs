@@ -32,7 +32,7 @@ pub fn announce(exchange: &mut Exchange, ward_of: MemberId, orders: u8) {
 }
 
 fn is_in_room(message: &Message) -> bool {
-    matches!(message, Message::Offer { .. } | Message::Roll { .. } | Message::Orders { .. })
+    matches!(message, Message::Offer { .. } | Message::Roll { .. } | Message::Handover { .. })
 }
 
 /// When each batch left in the next while, from whom, and with how many orders.
@@ -303,7 +303,7 @@ fn the_relays_are_asked_to_save_less_only_once_a_rush_is_over() {
 }
 
 /// A certificate of Ann's ward is called out, with word that a relay on its way had so much airtime in hand.
-fn cry_spare(exchange: &mut Exchange, in_hand_s: u64) {
+pub fn cry_spare(exchange: &mut Exchange, in_hand_s: u64) {
     // Ben's handset did not make this order, and its catching up would bring fresh word.
     exchange.lose(|from, _, _| from == handset(BEN));
     let certificate = signed_by(exchange, order(BEN, 0, CAT, 100), 5);

@@ -25,7 +25,7 @@ pub struct Plan {
     pub interval: Duration,
     /// The least in any.
     pub stay: Duration,
-    /// When the batch is to join the ward's queue, if that is later. It is with a keeper meanwhile.
+    /// When the batch is to join the ward's queue, if that is later. It is with a custodian meanwhile.
     pub kept_until: Option<Time>,
 }
 

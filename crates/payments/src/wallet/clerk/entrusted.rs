@@ -11,7 +11,7 @@ use rand::Rng;
 use super::Assurance;
 use crate::message::{ChainName, Message};
 use crate::papers::SignedOrder;
-use crate::parameters::keeping::{LENGTHEN, LENGTHENINGS};
+use crate::parameters::custody::{LENGTHEN, LENGTHENINGS};
 use crate::parameters::rooms::FOLLOW_WAIT;
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -123,7 +123,7 @@ impl Entrusted {
             held.closes_at = held.closes_at.min(turn.now);
             if has_left {
                 held.stage = Stage::Departed;
-            } else if held.stage == Stage::Gathered && bustle.has_keepers(turn) {
+            } else if held.stage == Stage::Gathered && bustle.has_custodians(turn) {
                 held.stage = Stage::Waiting;
             }
             let wait =
@@ -139,7 +139,7 @@ impl Entrusted {
             if held.offer_at().is_some_and(|at| at <= turn.now)
                 && let Some(longer) = &mut held.longer
             {
-                if bustle.has_keepers(turn) {
+                if bustle.has_custodians(turn) {
                     turn.send(Address::Nearby, Urgency::Payment, &Message::Lengthen { order: longer.chain });
                 }
                 (longer.due, longer.offers) =

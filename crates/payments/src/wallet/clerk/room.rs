@@ -13,7 +13,7 @@ use rand::Rng;
 use super::desk::{Close, Closed, Desk, Plan};
 use crate::message::{Message, RollCall};
 use crate::papers::SignedOrder;
-use crate::parameters::keeping::SHOPPERS_STAY;
+use crate::parameters::custody::SHOPPERS_STAY;
 use crate::parameters::pacing::{Band, INTERVAL_MAX};
 use crate::parameters::rooms::*;
 use crate::turn::Turn;
@@ -88,7 +88,7 @@ impl Room {
         is_reluctant: bool,
         bustle: &Bustle,
     ) {
-        let kept_until = bustle.needs_keeper(turn, self.ward).then_some(leaves_at);
+        let kept_until = bustle.needs_custodian(turn, self.ward).then_some(leaves_at);
         let leaves_at = if kept_until.is_some() { turn.now + SHOPPERS_STAY } else { leaves_at };
         let interval = leaves_at.since(turn.now);
         let stay = if is_reluctant { Duration::ZERO } else { interval.mul_f32(Band::of(turn).stay_share) };
@@ -236,7 +236,7 @@ impl Room {
         plan.leaves_at = plan.leaves_at.max(turn.now + plan.stay.max(for_rivals));
         // A batch had better fill than wait in the queue.
         let filled_at = turn.now + bustle.queue_wait(turn, self.ward).min(INTERVAL_MAX);
-        if plan.kept_until.is_some() || bustle.needs_keeper(turn, self.ward) {
+        if plan.kept_until.is_some() || bustle.needs_custodian(turn, self.ward) {
             plan.kept_until = plan.kept_until.max(Some(filled_at));
         } else {
             plan.leaves_at = plan.leaves_at.max(filled_at);

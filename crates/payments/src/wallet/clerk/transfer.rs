@@ -1,8 +1,8 @@
-//! Handing a batch that has long to wait to a *keeper*: a handset that stays, and merges it with what it already keeps.
+//! Handing a batch that has long to wait to a *custodian*: a handset that stays, and merges it with what it already keeps.
 //!
 //! The two find each other on the common channel, and the orders pass in the ward's room, each with its own signature. So the
-//! keeper can put a longer chain in the place of a shorter, drop what is settled, and find a false one. The giver lets go only
-//! of those that the keeper names. A keeper is trusted no more than any aggregator.
+//! custodian can put a longer chain in the place of a shorter, drop what is settled, and find a false one. The giver lets go only
+//! of those that the custodian names. A custodian is trusted no more than any aggregator.
 
 use alloc::vec::Vec;
 
@@ -14,12 +14,12 @@ use super::Clerk;
 use super::sent::Sent;
 use crate::message::{ChainName, Message, Vacancy};
 use crate::papers::{SignedOrder, Wire};
-use crate::parameters::keeping::*;
+use crate::parameters::custody::*;
 use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
 
 pub enum Transfer {
-    /// It seeks no keeper before this.
+    /// It seeks no custodian before this.
     Idle {
         until: Time,
     },
@@ -28,9 +28,9 @@ pub enum Transfer {
         tries: u8,
         due: Time,
     },
-    /// Once nothing is `left`, it waits until `due` for the keeper's list.
+    /// Once nothing is `left`, it waits until `due` for the custodian's list.
     Giving {
-        keeper: Address,
+        custodian: Address,
         name: u8,
         left: Vec<SignedOrder>,
         due: Time,
@@ -83,7 +83,7 @@ impl Clerk {
     /// One that keeps a batch already answers first, so that a ward's backlog is in as few as can hold it.
     pub fn wait_to_merge(&self, turn: &mut Turn) -> Option<Duration> {
         let keeps = self.sent.iter().any(Sent::is_waiting) && self.room_for(turn) >= ROOM_MIN;
-        keeps.then(|| KEEPERS_SPREAD.mul_f32(turn.dice.random()))
+        keeps.then(|| CUSTODIANS_SPREAD.mul_f32(turn.dice.random()))
     }
 
     pub fn answer_vacancy(&mut self, giver: Address, vacancy: Vacancy, due: Time) {
@@ -94,7 +94,7 @@ impl Clerk {
         }
     }
 
-    pub(super) fn hear_keeper(
+    pub(super) fn hear_custodian(
         &mut self,
         turn: &Turn,
         from: Address,
@@ -111,8 +111,8 @@ impl Clerk {
                     |it: &&SignedOrder| room.checked_sub(it.chain().len()).map(|it| room = it).is_some();
                 let left =
                     Vec::from_iter(self.waiting()?.orders.iter().take_while(fits).take(affordable).copied());
-                tracing::debug!(ward = self.ward.0, payers = left.len(), "handing orders to a keeper");
-                self.transfer = Transfer::Giving { keeper: from, name, left, due: turn.now + FRAME_PAUSE };
+                tracing::debug!(ward = self.ward.0, payers = left.len(), "handing orders to a custodian");
+                self.transfer = Transfer::Giving { custodian: from, name, left, due: turn.now + FRAME_PAUSE };
             }
             _ => return None,
         }
@@ -123,13 +123,13 @@ impl Clerk {
         &mut self,
         turn: &mut Turn,
         from: Address,
-        (keeper, orders, is_last): (u8, &[SignedOrder], bool),
+        (custodian, orders, is_last): (u8, &[SignedOrder], bool),
         bustle: &mut Bustle,
     ) -> Option<()> {
         let &Transfer::Taking { giver, vacancy, name, .. } = &self.transfer else { return None };
         if from != giver {
             return None;
-        } else if keeper != name {
+        } else if custodian != name {
             self.transfer = Transfer::IDLE;
             return Some(());
         }
@@ -156,10 +156,10 @@ impl Clerk {
         Some(())
     }
 
-    /// Lets go of the orders that its keeper has named. Those of the household are then another's to see to.
+    /// Lets go of the orders that its custodian has named. Those of the household are then another's to see to.
     pub(super) fn hear_taken(&mut self, turn: &mut Turn, from: Address, names: &[ChainName]) -> bool {
-        if self.keeper != Some(from)
-            && !matches!(self.transfer, Transfer::Giving { keeper, .. } if keeper == from)
+        if self.custodian != Some(from)
+            && !matches!(self.transfer, Transfer::Giving { custodian, .. } if custodian == from)
         {
             return false;
         }
@@ -170,7 +170,7 @@ impl Clerk {
             let is_spent = turn.carrier.reserve() < CHAIN_AIRTIME * ROOM_MIN as u32;
             let rest = if is_spent { SEEK_AGAIN } else { FRAME_WAIT };
             let until = if self.waiting().is_some() { turn.now + rest } else { turn.now };
-            (self.transfer, self.keeper) = (Transfer::Idle { until }, Some(from));
+            (self.transfer, self.custodian) = (Transfer::Idle { until }, Some(from));
         }
         for chain in Vec::from_iter(given.iter().filter(|it| self.household.contains(&it.order.payer))) {
             self.entrusted.add(chain, from, turn.now, true);
@@ -182,11 +182,11 @@ impl Clerk {
     pub(super) fn tend_transfer(&mut self, turn: &mut Turn, is_stall: bool, bustle: &Bustle) {
         let (now, ward, room) = (turn.now, self.ward, self.room_for(turn));
         let waiting = self.sent.iter_mut().find(|it| it.is_waiting());
-        let is_held_up = |it: &Sent| bustle.has_keepers(turn) && it.is_held_up(turn, bustle);
+        let is_held_up = |it: &Sent| bustle.has_custodians(turn) && it.is_held_up(turn, bustle);
         let is_seeking = !is_stall && !self.room.is_inside() && waiting.as_deref().is_some_and(is_held_up);
         if matches!(self.transfer, Transfer::Idle { until } if until <= now && is_seeking) {
             let is_large = waiting.as_deref().is_some_and(|it| it.len() > MERGED_MAX);
-            let tries = if is_large { KEEPERS_TRIES } else { 0 };
+            let tries = if is_large { CUSTODIANS_TRIES } else { 0 };
             self.transfer = Transfer::Seeking { name: turn.dice.random(), tries, due: now };
         }
         if self.transfer.due().is_none_or(|due| due > now) {
@@ -194,32 +194,33 @@ impl Clerk {
         }
         self.transfer = match (core::mem::replace(&mut self.transfer, Transfer::IDLE), waiting) {
             (Transfer::Seeking { name, tries, .. }, Some(waiting))
-                if tries < TRIES && bustle.has_keepers(turn) =>
+                if tries < TRIES && bustle.has_custodians(turn) =>
             {
                 let vacancy = waiting.vacancy(now, name, tries, bustle.queue(turn, ward));
-                turn.send(Address::Nearby, Urgency::Payment, &Message::WantKeeper { vacancy });
-                let wait =
-                    tries.checked_sub(KEEPERS_TRIES).map_or(KEEPERS_SPREAD, |it| STALLS_WAIT * (1 << it));
+                turn.send(Address::Nearby, Urgency::Payment, &Message::WantCustodian { vacancy });
+                let wait = tries
+                    .checked_sub(CUSTODIANS_TRIES)
+                    .map_or(CUSTODIANS_SPREAD, |it| STALLS_WAIT * (1 << it));
                 Transfer::Seeking { name, tries: tries + 1, due: now + wait + ANSWER_MARGIN }
             }
             (Transfer::Seeking { .. }, Some(_)) => Transfer::Idle { until: turn.after_about(SEEK_AGAIN) },
-            (Transfer::Giving { keeper, name, mut left, .. }, Some(_)) if !left.is_empty() => {
+            (Transfer::Giving { custodian, name, mut left, .. }, Some(_)) if !left.is_empty() => {
                 // The pause leaves the room to a desk that is open there.
                 if turn.carrier.spoke_in_room_at() + FRAME_PAUSE <= now {
                     let message = next_frame(turn, name, &mut left);
                     turn.send(Address::Room(ward), Urgency::Payment, &message);
                 }
                 let due = now + if left.is_empty() { LIST_WAIT } else { FRAME_PAUSE };
-                Transfer::Giving { keeper, name, left, due }
+                Transfer::Giving { custodian, name, left, due }
             }
-            (Transfer::Giving { keeper, .. }, Some(_)) => {
-                self.keeper = Some(keeper);
+            (Transfer::Giving { custodian, .. }, Some(_)) => {
+                self.custodian = Some(custodian);
                 // It may need its airtime to send the batch after all.
                 Transfer::Idle { until: now + VAIN_WAIT }
             }
             (Transfer::Answering { giver, vacancy, .. }, _) => {
                 let (name, room) = (turn.dice.random(), room.try_into().unwrap_or(u8::MAX));
-                let answer = Message::Keeper { ward, vacancy: vacancy.name, name, room };
+                let answer = Message::Custodian { ward, vacancy: vacancy.name, name, room };
                 turn.send(Address::Nearby, Urgency::Payment, &answer);
                 Transfer::Taking {
                     giver,
@@ -242,9 +243,12 @@ impl Clerk {
 }
 
 /// As many of the first orders as fit in a frame.
-fn next_frame(turn: &Turn, keeper: u8, left: &mut Vec<SignedOrder>) -> Message {
-    let frame =
-        |count: usize| Message::Orders { keeper, orders: left[..count].into(), is_last: count == left.len() };
+fn next_frame(turn: &Turn, custodian: u8, left: &mut Vec<SignedOrder>) -> Message {
+    let frame = |count: usize| Message::Handover {
+        custodian,
+        orders: left[..count].into(),
+        is_last: count == left.len(),
+    };
     let fits = |count: &usize| frame(*count).to_bytes(turn.charter).len() <= turn.carrier.piece_bytes();
     let count = (2..=left.len()).take_while(fits).last().unwrap_or(1);
     let message = frame(count);
@@ -254,7 +258,7 @@ fn next_frame(turn: &Turn, keeper: u8, left: &mut Vec<SignedOrder>) -> Message {
 
 pub fn say_names(turn: &mut Turn, to: Address, ward: WardId, names: &[ChainName], bustle: &Bustle) {
     for chains in names.chunks(NAMES_PER_FRAME) {
-        let kept = Message::Kept { ward, queue: bustle.queue(turn, ward), chains: chains.into() };
+        let kept = Message::Custody { ward, queue: bustle.queue(turn, ward), chains: chains.into() };
         turn.send(to, Urgency::Payment, &kept);
     }
 }

@@ -1,14 +1,15 @@
 //! A batch that has long to wait is kept by a stall, which stays when the shoppers go home.
 
-use harrow_base::RequestId;
+use harrow_base::{Duration, RequestId};
 use harrow_charter::{Address, MemberId};
-use harrow_payments::message::{Message, Queue};
+use harrow_ledger::papers::Stamp;
+use harrow_payments::message::{Message, Queue, Ticket};
 use harrow_payments::wallet::Outcome::{Completed, Released};
 
 use crate::cheats::order;
 use crate::exchange::*;
-use crate::late_payments::trade_for;
-use crate::market::{STRANGER, are_completed, market, pay_in_turn};
+use crate::late_payments::{be_at_home, trade_for};
+use crate::market::{STRANGER, announce, are_completed, cry_spare, market, pay_in_turn};
 use crate::queues::{batches_sent, batches_with};
 
 /// The vendor has been paid 3 there, and Ann's ward has a queue of eleven minutes. So a batch gathers for four.
@@ -68,10 +69,10 @@ fn a_payers_next_payment_is_signed_at_once_and_joins_the_one_that_waits() {
 }
 
 #[test]
-fn payers_do_not_order_again_while_a_keeper_that_they_never_chose_has_their_orders() {
+fn payers_do_not_order_again_while_a_custodian_that_they_never_chose_has_their_orders() {
     let mut exchange = market_with_a_queue();
     let requests = pay_in_turn(&mut exchange, &[BEN, ANN], 5);
-    exchange.lose(|_, to, it| to == handset(ANN) && matches!(it, Message::Kept { .. }));
+    exchange.lose(|_, to, it| to == handset(ANN) && matches!(it, Message::Custody { .. }));
     trade_for(&mut exchange, 100);
     exchange.heal();
     trade_for(&mut exchange, 300);
@@ -80,7 +81,7 @@ fn payers_do_not_order_again_while_a_keeper_that_they_never_chose_has_their_orde
 }
 
 #[test]
-fn payers_order_again_when_their_keeper_is_switched_off() {
+fn payers_order_again_when_their_custodian_is_switched_off() {
     let (mut exchange, requests) = kept();
     exchange.switch_off(handset(VENDOR));
     trade_for(&mut exchange, 1200);
@@ -91,12 +92,12 @@ fn payers_order_again_when_their_keeper_is_switched_off() {
 }
 
 #[test]
-fn an_aggregator_sends_the_orders_that_never_reached_a_keeper() {
+fn an_aggregator_sends_the_orders_that_never_reached_a_custodian() {
     let mut exchange = market_with_a_queue();
-    exchange.lose(|_, _, it| matches!(it, Message::Orders { .. }));
+    exchange.lose(|_, _, it| matches!(it, Message::Handover { .. }));
     let requests = pay_in_turn(&mut exchange, &[BEN, ANN], 5);
     trade_for(&mut exchange, 400);
-    assert!(exchange.said.iter().any(|(.., it)| matches!(it, Message::Orders { .. })));
+    assert!(exchange.said.iter().any(|(.., it)| matches!(it, Message::Handover { .. })));
     assert!(are_completed(&exchange, &requests));
     assert_eq!(payers_by_batch(&exchange), [[ANN, BEN]]);
 }
@@ -129,7 +130,7 @@ fn a_forged_longer_chain_does_not_push_a_kept_order_out() {
 }
 
 #[test]
-fn a_keeper_weeds_out_a_false_order_that_it_was_handed() {
+fn a_custodian_weeds_out_a_false_order_that_it_was_handed() {
     let mut exchange = market_with_a_queue();
     let requests = pay_in_turn(&mut exchange, &[BEN, ANN], 5);
     let order = order(CAT, 0, VENDOR, 900).sign(&secret(DAN), &exchange.charter);
@@ -143,12 +144,76 @@ fn a_keeper_weeds_out_a_false_order_that_it_was_handed() {
 }
 
 #[test]
-fn no_keeper_is_sought_for_a_batch_that_leaves_on_time() {
+fn no_custodian_is_sought_for_a_batch_that_leaves_on_time() {
     let mut exchange = market(0.0);
     for _ in 0..5 {
         let requests = pay_in_turn(&mut exchange, &[BEN, ANN], 5);
         trade_for(&mut exchange, 60);
         assert!(are_completed(&exchange, &requests));
     }
-    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::WantKeeper { .. })));
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::WantCustodian { .. })));
+}
+
+#[test]
+fn a_custodian_that_goes_home_has_the_certificate_called_out_in_the_market() {
+    let mut exchange = market_with_a_queue();
+    for payer in [BEN, ANN] {
+        exchange.pay(payer, CAT, 100);
+        exchange.wait_s(5);
+    }
+    trade_for(&mut exchange, 100);
+    [ANN, BEN].map(handset).into_iter().for_each(|it| exchange.switch_off(it));
+    be_at_home(&mut exchange, &[VENDOR]);
+    trade_for(&mut exchange, 400);
+    assert_eq!(exchange.balance(CAT), 200);
+}
+
+#[test]
+fn a_custodian_that_was_away_for_a_seal_has_the_certificate_that_it_missed_called_out_again() {
+    let (mut exchange, _) = kept();
+    exchange.lose(|from, _, it| from == handset(VENDOR) && matches!(it, Message::Submit { .. }));
+    exchange.wait_until_said(|it| matches!(it, Message::Submit { .. }));
+    exchange.listens_from.insert(handset(VENDOR), exchange.now + Duration::from_secs(3600));
+    exchange.switch_off(handset(ANN));
+    // Its customer asks nothing, as if gone.
+    exchange.lose(|from, to, it| {
+        from == handset(VENDOR) && matches!(it, Message::Submit { .. }) || to == handset(VENDOR)
+    });
+    exchange.pay(CAT, VENDOR, 7);
+    exchange.wait_until_said(|it| matches!(it, Message::Cry { .. }));
+    exchange.wait_s(40);
+    assert_eq!(exchange.balance(VENDOR), 3);
+
+    exchange.listens_from.insert(handset(VENDOR), exchange.now);
+    exchange.lose(|_, _, it| !matches!(it, Message::Returned { .. } | Message::Cry { .. }));
+    exchange.wait_s(15);
+    assert!(exchange.said.iter().any(|(.., it)| matches!(it, Message::Returned { .. })));
+    assert_eq!(exchange.takings(VENDOR).last().map(|it| it.payer), Some(CAT));
+}
+
+/// How long Ann's batch takes to leave, while a stranger's for her ward is sent again every 400 s and never comes back.
+fn departure_behind_a_lost_batch(spare_s: u64) -> Duration {
+    let mut exchange = market(0.0);
+    cry_spare(&mut exchange, spare_s);
+    let (began, ward) = (exchange.now, exchange.charter.member(ANN).ward);
+    let ticket = Ticket { ward, stamp: Stamp(Stamp::at(began).0 + 1), orders: 8 };
+    exchange.pay(ANN, VENDOR, 100);
+    for second in 0..3600 {
+        if second % 400 == 0 {
+            exchange.say(STRANGER, Address::Nearby, Message::Departed { ticket, queue: Queue::of(0.0) });
+        } else if second % 20 == 0 {
+            announce(&mut exchange, VENDOR, 8);
+        }
+        exchange.wait_s(1);
+        if !batches_sent(&exchange).is_empty() {
+            break;
+        }
+    }
+    exchange.now.since(began)
+}
+
+#[test]
+fn among_dry_relays_a_batch_waits_for_the_one_that_is_away_and_not_for_ever() {
+    let [idle, dry] = [14, 0].map(|spare_s| departure_behind_a_lost_batch(spare_s).as_secs());
+    assert!(idle < 60 && (900..1300).contains(&dry), "{idle}, {dry}");
 }

@@ -1,4 +1,4 @@
-//! The parts of what an aggregator and a keeper say, as one hands a waiting batch to the other.
+//! The parts of what an aggregator and a custodian say, as one hands a waiting batch to the other.
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::{Charter, MemberId, WardId};
