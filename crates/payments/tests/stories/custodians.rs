@@ -2,8 +2,7 @@
 
 use harrow_base::{Duration, RequestId};
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::Stamp;
-use harrow_payments::message::{Message, Queue, Ticket};
+use harrow_payments::message::{Message, Queue};
 use harrow_payments::wallet::Outcome::{Completed, Released};
 
 use crate::cheats::order;
@@ -191,29 +190,20 @@ fn a_custodian_that_was_away_for_a_seal_has_the_certificate_that_it_missed_calle
     assert_eq!(exchange.takings(VENDOR).last().map(|it| it.payer), Some(CAT));
 }
 
-/// How long Ann's batch takes to leave, while a stranger's for her ward is sent again every 400 s and never comes back.
-fn departure_behind_a_lost_batch(spare_s: u64) -> Duration {
+/// How long Ann's batch takes to leave, behind a stranger's for her ward that never comes back.
+fn departure_behind_a_lost_batch(spare_s: u64) -> u64 {
     let mut exchange = market(0.0);
-    cry_spare(&mut exchange, spare_s);
-    let (began, ward) = (exchange.now, exchange.charter.member(ANN).ward);
-    let ticket = Ticket { ward, stamp: Stamp(Stamp::at(began).0 + 1), orders: 8 };
+    let began = exchange.now;
     exchange.pay(ANN, VENDOR, 100);
-    for second in 0..3600 {
-        if second % 400 == 0 {
-            exchange.say(STRANGER, Address::Nearby, Message::Departed { ticket, queue: Queue::of(0.0) });
-        } else if second % 20 == 0 {
-            announce(&mut exchange, VENDOR, 8);
-        }
-        exchange.wait_s(1);
-        if !batches_sent(&exchange).is_empty() {
-            break;
-        }
-    }
-    exchange.now.since(began)
+    cry_spare(&mut exchange, spare_s);
+    announce(&mut exchange, ANN, 8);
+    exchange.wait_until_said(|it| matches!(it, Message::Submit { .. }));
+    exchange.now.since(began).as_secs()
 }
 
+/// The gap among dry relays is 90 s here, and so is the timeout.
 #[test]
-fn among_dry_relays_a_batch_waits_for_the_one_that_is_away_and_not_for_ever() {
-    let [idle, dry] = [14, 0].map(|spare_s| departure_behind_a_lost_batch(spare_s).as_secs());
-    assert!(idle < 60 && (900..1300).contains(&dry), "{idle}, {dry}");
+fn among_dry_relays_a_batch_lets_the_one_that_is_away_be_sent_again_first() {
+    let [idle, dry] = [14, 0].map(departure_behind_a_lost_batch);
+    assert!(idle < 30 && (120..180).contains(&dry), "{idle}, {dry}");
 }
