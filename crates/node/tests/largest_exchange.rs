@@ -27,8 +27,8 @@ use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
 use harrow_mesh::{Atlas, Port};
 use harrow_payments::message::{
-    Asker, Draft, Listing, Load, Message, Nonce, Paid, Queue, Request, RollCall, Route, Spare, Step, Ticket,
-    Trip, Try, Want,
+    Asker, Draft, Listing, Load, Message, Nonce, Paid, Queue, Request, RollCall, Route, Spare, Step,
+    Testimony, Ticket, Trip, Try, Want,
 };
 use harrow_payments::parts::Part;
 
@@ -193,6 +193,12 @@ fn messages(charter: &Charter) -> Vec<Message> {
             },
             attempt,
             is_for_three: true,
+        },
+        Message::Testify {
+            testimony: Testimony {
+                agreed: Some((HistoryAnswer::default(), vec![tag; 2])),
+                ..Testimony::new(HistoryQuery::new(member, seq), asker, attempt)
+            },
         },
         Message::History {
             member,
