@@ -75,6 +75,13 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [storms.md](storms.md), [dry-wards.md](dry-wards.md), [market-storms.md](market-storms.md) | In that order: what gives way when faults leave relays with no airtime | Yes. A storm can still jam a market |
 | [ward-collapse.md](ward-collapse.md) | A dry ward collects one batch's votes at a time, and backs off from relays that cannot ack | Yes. A failure still costs hours |
 | [pacing.md](pacing.md) | Each ward is paced by its own queue, and a small market spends its spare airtime | Yes |
+| [hard-days.md](hard-days.md) | Which designs hold at full size, and what the merged system does on hard days | The aims for failing days are not met |
+| [handing-over.md](handing-over.md) | A market's batch has two standbys, who send it if its aggregator goes home | Yes |
+| [those-who-stay.md](those-who-stay.md) | Stalls keep and merge the batches that wait | No: it lost to standbys |
+| [reaching-the-payee.md](reaching-the-payee.md) | Batches are gathered where the whole market hears, and a stall that missed calls asks each ward | Yes |
+| [testimony.md](testimony.md) | Among busy relays one witness answers for three about an account's history | Yes |
+| [money-before-upkeep.md](money-before-upkeep.md) | Totals cross the valley once for each ward, and the relays' order of service stays | Yes |
+| [draining.md](draining.md) | A cold market waits until it can gather, and a village's payments are paced by their payee | Yes |
 | [late-payments.md](late-payments.md) | A payment finishes without its payer | Yes |
 | [growth.md](growth.md) | Four valleys end to end | A measurement. Payments between markets are still slow |
 | [where-the-time-goes.md](where-the-time-goes.md) | The median is the batch interval, and the tail waits for others | Each table is of the commit that it names |
@@ -118,6 +125,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [texts-by-tenure.md](texts-by-tenure.md) | Texts are ordered by their handset's tenure | Yes |
 | [text-roofline.md](text-roofline.md) | The texts' roofline, the trials that fell short of it, and what rain costs | Yes |
 | [what-texts-get.md](what-texts-get.md) | Which texts are slow at a market, what eats their share of the relays, and what gave it back | Yes. The aim for texts is not met |
+| [hop-acks.md](hop-acks.md) | Acks gather for as long as their frame is dear, and slow spots are reached during a peek | Yes. The aim for texts is not met |
 | [last-texts.md](last-texts.md) | Texts go round a relay whose links the survey overrates or makes up, and acks pass a backlog | Yes. Some texts still take over eight hours |
 
 ## The second design
@@ -153,6 +161,7 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [system-clock.md](system-clock.md) | A daemon follows the system clock as NTP would | Yes |
 | [packages.md](packages.md) | Debian packages, and a format number in each database | Yes |
 | [one-ward-decides.md](one-ward-decides.md) | The steward's own ward decides each amendment | Yes |
+| [a-bill-is-a-record.md](a-bill-is-a-record.md) | A bill is a record, and the till alone judges what is owed | Yes |
 | [books.md](books.md) | The desk keeps the exchange's books for good | Yes |
 | [idempotency-keys.md](idempotency-keys.md) | Every route is safe to repeat | Yes |
 | [steady-controls.md](steady-controls.md) | No control moves under a finger | Yes |

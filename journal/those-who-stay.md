@@ -32,16 +32,16 @@ Two other forms were priced, and not built:
 
 ## Whole days
 
-Three lucks each. A `?` had not ended when this was written. The p99, in seconds:
+Three lucks each. The p99, in seconds:
 
 | | before | custodians and the window | and a longer interval |
 |---|--:|--:|--:|
 | `market-day` 17 | 107 / 104 / 106 | 100 / 104 / 102 | 121 / 121 / 122 |
 | `real-day` 17 | 425 / 334 / 230 | 1,318 / 1,086 / 6,272 | 537 / 1,801 / 1,293 |
 | `real-day` 18 | 353 / 363 / 311 | 556 / 888 / 750 | 521 / 667 / 277 |
-| `real-day-forked` 3 | 8,871 / 5,756 / 9,075 | 11,111 / 11,360 / 8,780 | ? / 8,565 / 8,183 |
+| `real-day-forked` 3 | 8,871 / 5,756 / 9,075 | 11,111 / 11,360 / 8,780 | 8,514 / 8,565 / 8,183 |
 | `real-day-failure` 17 | 15,020 / 10,678 / 48,019 | 13,046 / 13,753 / 4,654 | 3,115 / 8,370 / 7,645 |
-| `real-day-failure` 18 | 4,714 / 8,108 / 14,001 | ? / 10,462 / 7,317 | ? / 12,171 / 3,722 |
+| `real-day-failure` 18 | 4,714 / 8,108 / 14,001 | 9,326 / 10,462 / 7,317 | 11,369 / 12,171 / 3,722 |
 
 The p50:
 
@@ -50,9 +50,9 @@ The p50:
 | `market-day` 17 | 44 / 44 / 44 | 44 / 44 / 44 | 44 / 44 / 44 |
 | `real-day` 17 | 49 / 49 / 48 | 54 / 53 / 55 | 52 / 56 / 55 |
 | `real-day` 18 | 50 / 51 / 49 | 52 / 58 / 54 | 54 / 57 / 52 |
-| `real-day-forked` 3 | 105 / 104 / 108 | 168 / 130 / 114 | ? / 130 / 129 |
+| `real-day-forked` 3 | 105 / 104 / 108 | 168 / 130 / 114 | 167 / 130 / 129 |
 | `real-day-failure` 17 | 66 / 59 / 63 | 61 / 62 / 61 | 60 / 60 / 62 |
-| `real-day-failure` 18 | 65 / 69 / 86 | ? / 86 / 83 | ? / 128 / 71 |
+| `real-day-failure` 18 | 65 / 69 / 86 | 82 / 86 / 83 | 103 / 128 / 71 |
 
 Relays' milliseconds for a payment:
 
@@ -61,9 +61,9 @@ Relays' milliseconds for a payment:
 | `market-day` 17 | 359 / 359 / 347 | 358 / 355 / 354 | 365 / 355 / 355 |
 | `real-day` 17 | 416 / 400 / 413 | 434 / 431 / 455 | 406 / 424 / 425 |
 | `real-day` 18 | 376 / 375 / 379 | 375 / 373 / 372 | 378 / 381 / 385 |
-| `real-day-forked` 3 | 410 / 376 / 404 | 435 / 437 / 399 | ? / 411 / 393 |
+| `real-day-forked` 3 | 410 / 376 / 404 | 435 / 437 / 399 | 395 / 411 / 393 |
 | `real-day-failure` 17 | 594 / 528 / 753 | 548 / 514 / 454 | 457 / 479 / 474 |
-| `real-day-failure` 18 | 416 / 423 / 537 | ? / 451 / 423 | ? / 498 / 424 |
+| `real-day-failure` 18 | 416 / 423 / 537 | 429 / 451 / 423 | 472 / 498 / 424 |
 
 In the forked valley the second column had 1,881, 908 and 794 payments overdue at 11:00, for 870, 669 and 950 before.
 

@@ -1,10 +1,10 @@
 # 960. Four faults in the last repairs of bills, restores and holds
 
-**State:** open.
+**State:** fixed. Bugs 980 to 982 have the three of bills, with their tests, and 963 that of the hold.
 
 ## How it showed
 
-A model, attacking those repairs on real processes, found each. The causes are by reading, and none has a test yet.
+A model, attacking those repairs on real processes, found each. The causes are by reading.
 
 ## Cause
 

@@ -507,4 +507,15 @@ Not every number is used.
 | [942](942-a-private-browser-moved-midnight.md) | A private browser moved the valley's midnight | fixed |
 | [943](943-signed-under-one-word.md) | Offers, notices, closures, audits and lapses went by the relays alone | fixed |
 | [944](944-a-pocket-clock-set-by-one-relay.md) | A pocket handset gave up its clock for one relay's date | fixed |
-| [960](960-four-faults-in-the-last-repairs.md) | Four faults in the last repairs of bills, restores and holds | open |
+| [960](960-four-faults-in-the-last-repairs.md) | Four faults in the last repairs of bills, restores and holds | fixed |
+| [961](961-restarts-counted-as-wipes.md) | A wiped relay that restarts three times does not vote for six hours | fixed |
+| [962](962-three-holders-did-not-stop-a-payment.md) | A freeze that three or four witnesses have does not stop a payment | partly fixed |
+| [963](963-a-lost-curb-was-forgotten.md) | A curb that is lost undecided with the desk is forgotten | fixed |
+| [964](964-texts-taken-behind-a-cut.md) | Texts that a replaced handset acknowledged behind a cut never reached the member | partly fixed |
+| [965](965-a-restored-part-was-called-left-out.md) | Home said that a housemate's part of a backup was left out, though both had restored theirs | fixed |
+| [966](966-a-round-of-questions-for-each-lost-run.md) | A desk that follows a lost one takes minutes for each of its runs | fixed |
+| [980](980-a-bill-was-inferred-from-texts.md) | A bill came back, vanished or asked for too little | fixed |
+| [981](981-a-restored-till-reopened-a-paid-bill.md) | A restored till reopened a paid bill | fixed |
+| [982](982-a-backup-brought-back-a-withdrawn-bill.md) | A backup brought back a withdrawn bill | fixed |
+| [983](983-a-refusal-had-done-something.md) | A refusal had done something | fixed |
+| [984](984-closed-books-changed.md) | Closed books changed, and audits and dues were wrong | fixed |
