@@ -84,6 +84,14 @@ Gentle was kept over the other form, in which stalls keep the batches and which 
 - **A long certificate is poorly heard.** Its aggregator has spent its airtime on the batch. After one of 161 orders over 70 came again in later batches, and a standby that has missed it sends the whole batch again.
 - **A chain holds four orders.** In a wait of half an hour a shopper's fifth still goes home unsigned.
 
+## What it costs when an aggregator leaves
+
+One with no standby sends its batch within seconds of noticing, as before. With a standby the payees wait for that one to notice the silence: the story allows 80 s where it allowed 5.
+If both standbys have gone too, the orders are late payments, and the story allows five hours.
+
+A model, reading the change, found two things that a cheat could do, and both are mended. False roll calls kept a standby in the room without end, even in a village. And a forged chain
+whose signature was no point, once a standby offered it, lost that standby's own batch. One thing is left: a standby that has asked to release its own order still sends it if it takes over, so the release can come too late.
+
 ## What it does not make needless
 
 Late payments and their slots stay, for a fifth order, a narrow band, and a batch whose holders have all left. So does sending a batch from home, for one that has no standby.

@@ -33,7 +33,7 @@ pub fn be_at_home(exchange: &mut Exchange, members: &[MemberId]) {
 }
 
 /// What has gone by relays to or from this member's handset, since so many messages had been said.
-fn relayed(exchange: &Exchange, member: MemberId, since: usize) -> Vec<&Message> {
+pub fn relayed(exchange: &Exchange, member: MemberId, since: usize) -> Vec<&Message> {
     let is_relayed = |to| !matches!(to, Address::Nearby | Address::InEarshot(_) | Address::Room(_));
     let is_meant = |(from, to, _): &&(Address, Address, Message)| {
         is_relayed(*to) && [from, to].iter().any(|it| it.handset() == handset(member).handset())

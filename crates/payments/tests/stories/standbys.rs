@@ -1,14 +1,15 @@
 //! A market's batch stays in the square, whoever goes home, and is open to its payers until it leaves.
 
 use harrow_base::{Duration, RequestId};
+use harrow_charter::signature::Signature;
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::Stamp;
-use harrow_payments::message::{Message, Queue};
+use harrow_ledger::papers::{Order, Stamp};
+use harrow_payments::message::{Message, Queue, RollCall};
 use harrow_payments::wallet::Outcome::{Completed, Released};
 
 use crate::cheats::order;
 use crate::exchange::*;
-use crate::late_payments::{be_at_home, large_market, trade_for};
+use crate::late_payments::{be_at_home, large_market, relayed, trade_for};
 use crate::market::{STRANGER, announce, are_completed, cry_spare, pay_in_turn};
 use crate::queues::{batches_sent, batches_with};
 
@@ -52,11 +53,13 @@ fn the_standby_sends_the_batch_of_an_aggregator_who_goes_home_while_gathering() 
     let mut exchange = large_market();
     exchange.strain_at_home = 3.0;
     pay_in_turn(&mut exchange, &[ANN], 5);
-    pay_in_turn(&mut exchange, &[BEN, CAT, DAN], 2);
+    let requests = pay_in_turn(&mut exchange, &[BEN, CAT, DAN], 2);
     go_home(&mut exchange, &[ANN, DAN]);
     trade_for(&mut exchange, 80);
     assert_eq!(exchange.balance(VENDOR), 400);
+    assert!(are_completed(&exchange, &requests[..2]));
     trade_for(&mut exchange, 1200);
+    assert_eq!(relayed(&exchange, CAT, 0), Vec::<&Message>::new());
     assert_eq!(senders(&exchange), [handset(BEN)]);
 }
 
@@ -242,4 +245,64 @@ fn payers_finish_their_own_orders_if_all_who_held_the_batch_go_home() {
     go_home(&mut exchange, &[ANN, BEN, CAT]);
     trade_for(&mut exchange, 5 * 3600);
     assert!(are_completed(&exchange, &requests));
+}
+
+/// A stranger names Ann its standby, and says every 200 s that it will gather for longer. Returns how often she was then in the room.
+fn times_kept_in_room(mut exchange: Exchange) -> usize {
+    let ward = exchange.charter.member(ANN).ward;
+    let (taken, queue) = (vec![ANN], Queue::of(0.0));
+    let standbys = taken.clone();
+    let call = RollCall {
+        ward,
+        clerk: 1,
+        orders: 9,
+        leaves_in_s: 255,
+        is_last: false,
+        taken,
+        successor: None,
+        standbys,
+        queue,
+    };
+    announce(&mut exchange, ANN, 8);
+    exchange.wait_s(1);
+    exchange.pay(ANN, VENDOR, 100);
+    exchange.wait_s(1);
+    exchange.say(STRANGER, Address::Room(ward), Message::Roll { call: call.clone() });
+    for payer in [BEN, CAT] {
+        let order = order(payer, 9, VENDOR, 1).sign(&secret(DAN), &exchange.charter);
+        exchange.say(STRANGER, Address::Room(ward), Message::Copy { order });
+    }
+    let is_kept = |_: &u32| {
+        trade_for(&mut exchange, 200);
+        let call = RollCall { taken: Vec::new(), standbys: Vec::new(), ..call.clone() };
+        exchange.say(STRANGER, Address::Room(ward), Message::Roll { call });
+        exchange.wallet(ANN).room().is_some()
+    };
+    (0..40).filter(is_kept).count()
+}
+
+#[test]
+fn a_false_aggregator_keeps_a_standby_in_the_room_for_under_half_an_hour_and_only_at_a_market() {
+    assert!(matches!(times_kept_in_room(large_market()), 1..9));
+    assert_eq!(times_kept_in_room(Exchange::with_neighbours(20)), 0);
+}
+
+/// Ben's replica has it in the place of Dan's order, and so he offers it once that is certified.
+#[test]
+fn a_chain_whose_signature_is_no_point_costs_the_standbys_own_batch_nothing() {
+    let mut exchange = large_market();
+    pay_in_turn(&mut exchange, &[ANN, BEN], 6);
+    let first = Order { all_receipted: true, ..order(DAN, 0, VENDOR, 100) };
+    let mut forged = first.sign_with(&[order(DAN, 1, VENDOR, 1)], &secret(CAT), &exchange.charter);
+    forged.signature = Signature([1; 48]);
+    assert!(!forged.signature.is_point());
+    let room = Address::Room(exchange.charter.member(ANN).ward);
+    exchange.say(STRANGER, room, Message::Offer { order: forged, is_reluctant: true, is_addendum: false });
+    exchange.pay(DAN, VENDOR, 100);
+    exchange.wait_until_said(|it| matches!(it, Message::Cry { .. }));
+    exchange.wait_until_said(|it| matches!(it, Message::Roll { .. }));
+    let request = exchange.pay(CAT, VENDOR, 100);
+    exchange.wait_until_said(|it| matches!(it, Message::Roll { call } if call.is_last));
+    trade_for(&mut exchange, 20);
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }

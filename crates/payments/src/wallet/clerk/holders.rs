@@ -48,7 +48,8 @@ impl Clerk {
         let closes_at = turn.now + Duration::from_secs(call.leaves_in_s.into());
         let at = closes_at.max(turn.now + bustle.queue_wait(turn, self.ward));
         let taken = self.room.hear_roll_call(turn, call, bustle);
-        if !self.replicas.iter().any(Replica::is_gathering) {
+        let is_in_market = turn.carrier.is_in_crowd() || turn.carrier.is_in_square();
+        if is_in_market && !self.replicas.iter().any(Replica::is_gathering) {
             self.replicas.extend(Replica::begin(turn.now, from, call, &taken));
         }
         self.replicas.iter_mut().for_each(|it| it.hear_roll_call(turn, from, call, &taken, bustle));

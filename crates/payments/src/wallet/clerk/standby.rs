@@ -14,10 +14,13 @@ use harrow_charter::{Address, MemberId, WardId};
 
 use super::checks::Checks;
 use super::holders::Holders;
+use super::sent::MARKET_LIFE;
 use crate::message::RollCall;
 use crate::papers::{Batch, Certificate, Order, SignedOrder};
 use crate::parameters::rooms::LAST_OFFER;
-use crate::parameters::standbys::{QUESTION_GAP, QUESTIONS, RANK_GAP, SWEEP_WAIT, UNNAMED_MAX};
+use crate::parameters::standbys::{
+    GATHERING_MAX, QUESTION_GAP, QUESTIONS, RANK_GAP, SWEEP_WAIT, UNNAMED_MAX,
+};
 use crate::turn::Turn;
 use crate::wallet::attempt::ask_nearby;
 use crate::wallet::bustle::Bustle;
@@ -31,6 +34,7 @@ pub struct Replica {
     pub rank: usize,
     pub orders: Vec<SignedOrder>,
     checks: Checks,
+    began_at: Time,
     /// When the batch was closed, or is to be.
     pub closed_at: Time,
     stage: Stage,
@@ -69,6 +73,7 @@ impl Replica {
             rank,
             orders: Vec::new(),
             checks: Checks::new(now),
+            began_at: now,
             closed_at: now,
             stage: Stage::Gathering(VecDeque::new()),
             due: now,
@@ -85,6 +90,13 @@ impl Replica {
 
     pub fn is_gathering(&self) -> bool {
         matches!(self.stage, Stage::Gathering(_))
+    }
+
+    /// Anyone can say that a batch is to be gathered for longer, and a handset in the room hears nothing else.
+    pub fn is_spent(&self, now: Time) -> bool {
+        self.orders.is_empty()
+            || now.since(self.closed_at) >= MARKET_LIFE
+            || self.is_gathering() && now.since(self.began_at) >= GATHERING_MAX
     }
 
     pub fn is_sweeping(&self) -> bool {
