@@ -387,18 +387,8 @@ fn a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_stor
         let mut trial = Trial::draw_for(20825, Business::Growing, None);
         trial.scenario.events.iter_mut().for_each(|it| it.at += std::time::Duration::from_millis(delay_ms));
         let verdict = trial.play(());
-        // A handover that is late leaves the heir's changes and audit unmade.
-        let is_heir_early =
-            |it: &String| it.starts_with("a task was turned away: this handset is not the steward's");
-        let (early, failures): (Vec<_>, Vec<_>) = verdict.failures.into_iter().partition(is_heir_early);
-        let unmade = [
-            "the old steward's desk is closed",
-            "the desk sees every amendment in force",
-            "the audit over the radio matches the relays' disks",
-        ];
-        let known =
-            [known::PROGRESS, &[known::LEAVING], if early.is_empty() { &[] } else { &unmade }].concat();
-        let is_jammed = known::breaks_only(&failures, &known) || !early.is_empty();
+        let known = [known::PROGRESS, &[known::LEAVING]].concat();
+        let is_jammed = known::delays_heir_or_breaks_only(&verdict.failures, &known);
         let run = verdict.run.expect("nothing panicked");
         let fates = Fates::of(&trial.scenario, &run.record);
         let of_the_storm = fates.payments.iter().filter(|it| it.asked < Time::from_secs(1100));

@@ -9,7 +9,7 @@ use harrow_sim::mischief::{Mischief, Prank};
 use harrow_sim::swarm::{Business, Coverage, Trial, Verdict, replay_command};
 use rayon::prelude::*;
 
-use self::known::{LEAVING, PROGRESS, breaks_only};
+use self::known::{LEAVING, PROGRESS, breaks_only, delays_heir_or_breaks_only};
 
 mod known;
 
@@ -42,9 +42,10 @@ fn and_where_nodes_keep_marks() {
 #[should_panic(expected = "the leaving is held up")]
 fn a_member_at_zero_has_left_by_the_end_of_a_storms_peace() {
     let cold = |seed| Trial::draw_cold(seed, Business::Growing).with_marks();
-    let trials = [Trial::draw_for(273, Business::Growing, None), cold(97), cold(420)];
-    let held_up = trials.map(|trial| breaks_only(&trial.play(()).failures, &[LEAVING]));
-    assert_eq!(held_up, [false; 3], "the leaving is held up");
+    let on_one_channel = Trial::draw_for(273, Business::Growing, None).play(()).failures;
+    let is_jammed = delays_heir_or_breaks_only(&on_one_channel, &[LEAVING]);
+    let held_up = [cold(97), cold(420)].map(|trial| breaks_only(&trial.play(()).failures, &[LEAVING]));
+    assert_eq!((is_jammed, held_up), (false, [false; 2]), "the leaving is held up");
 }
 
 /// A second device claims before it signs. So among honest witnesses it finds a half-done order, and takes it to a later

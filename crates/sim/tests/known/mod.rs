@@ -31,3 +31,22 @@ pub fn breaks_only(failures: &[impl Display], known: &[&str]) -> bool {
     assert!(others.is_empty(), "beyond the known bug: {others:?}");
     !failures.is_empty()
 }
+
+/// The same in a jam on one channel, which can keep the heir from signing. Their changes and their audit are then never made.
+#[allow(dead_code)]
+#[track_caller]
+pub fn delays_heir_or_breaks_only(failures: &[String], known: &[&str]) -> bool {
+    const REASONS: [&str; 2] = [
+        "a task was turned away: this handset is not the steward's",
+        "a task was turned away: the relays have yet to confirm that this desk knows every amendment",
+    ];
+    const UNMADE: [&str; 3] = [
+        "the old steward's desk is closed",
+        "the desk sees every amendment in force",
+        "the audit over the radio matches the relays' disks",
+    ];
+    let is_heir_early =
+        |it: &&String| REASONS.iter().any(|why| it.starts_with(why)) && it.contains("first heir at");
+    let (early, others): (Vec<_>, Vec<_>) = failures.iter().partition(is_heir_early);
+    breaks_only(&others, &[known, if early.is_empty() { &[] } else { &UNMADE }].concat()) || !early.is_empty()
+}
