@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Amount, MemberId};
 pub use harrow_node::bills::Asked;
-use harrow_node::bills::{Bill, Bills, Subject};
+use harrow_node::bills::{Bill, Bills, Heard, Subject};
 use harrow_node::{Handset, InboxEntry, Purchase, SaleNumber};
 use serde::Serialize;
 
@@ -170,13 +170,7 @@ impl<'a> Dealings<'a> {
             (parts().map(|it| i128::from(it.amount)).sum::<i128>() - i128::from(heard.owed_again.sum)).max(0);
         let whole = || self.made.iter().filter(|it| it.sale == Some(asked.sale) && it.amount == asked.amount);
         let written_at = came_at - late_by.unwrap_or_default();
-        let closed = match heard.is_withdrawn {
-            true => Some(Closed::Withdrawn),
-            false => (heard.paid_by_others.sum >= asked.amount).then_some(Closed::PaidByOthers),
-        };
-        let left = i128::from(asked.amount) - i128::from(heard.paid_by_others.sum) - given;
-        let owed = u64::try_from(left).ok().filter(|_| closed.is_none());
-        let owed = owed.and_then(|it| it.try_into().ok()).unwrap_or_default();
+        let (owed, closed) = left_to_pay(asked.amount, heard, given);
         let may_settle_it = |it: &&Made| {
             let is_since = written_at <= it.at || !is_earlier(it);
             it.sale.is_none() && [asked.amount, owed].contains(&it.amount) && is_since
@@ -196,4 +190,25 @@ impl<'a> Dealings<'a> {
             paid_by_name_at: self.made.iter().rfind(may_settle_it).map(|it| it.at),
         }
     }
+}
+
+/// What is owed of a price once the member has `given` so much, and why nothing may be paid, if so.
+fn left_to_pay(price: Amount, heard: Heard, given: i128) -> (Amount, Option<Closed>) {
+    let closed = match heard.is_withdrawn {
+        true => Some(Closed::Withdrawn),
+        false => (heard.paid_by_others.sum >= price).then_some(Closed::PaidByOthers),
+    };
+    let left = i128::from(price) - i128::from(heard.paid_by_others.sum) - given;
+    let owed = u64::try_from(left).ok().filter(|_| closed.is_none());
+    (owed.and_then(|it| it.try_into().ok()).unwrap_or_default(), closed)
+}
+
+#[test]
+fn a_request_is_owed_less_the_members_part_and_others_until_it_is_withdrawn() {
+    let sum = |hundredths: u64| Amount::try_from(hundredths).unwrap();
+    let mut heard = Heard::default();
+    heard.paid_by_others.sum = sum(100);
+    assert_eq!(left_to_pay(sum(450), heard, 50), (sum(300), None));
+    heard.is_withdrawn = true;
+    assert_eq!(left_to_pay(sum(450), heard, 50), (Amount::ZERO, Some(Closed::Withdrawn)));
 }

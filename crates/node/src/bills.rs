@@ -140,3 +140,12 @@ impl Bills {
         heard
     }
 }
+
+#[test]
+fn another_sales_cancellation_changes_nothing() {
+    let (own, peer, price) = (MemberId(0), MemberId(1), Amount::try_from(450u64).unwrap());
+    let [this, other] = [7, 8].map(|number| Subject { own, peer, sale: SaleNumber(number), price });
+    let mut bills = Bills::load(&Disk::default()).unwrap();
+    bills.news.insert((other, News::Withdrawn));
+    assert_eq!((bills.heard(this), bills.heard(other).is_withdrawn), (Heard::default(), true));
+}

@@ -21,7 +21,7 @@ use super::till::Till;
 use crate::message::{AskListing, Listing, Nonce, Request, Try};
 use crate::parameters::backfill::LISTED_MAX;
 use crate::parameters::shortfall::{LOOK, RETRY};
-use crate::parameters::sweep::{SETTLING, STALL_MEMORY, STALL_TAKINGS, TRIES_MAX};
+use crate::parameters::sweep::{GAP_MAX, SETTLING, STALL_MEMORY, STALL_TAKINGS, TRIES_MAX};
 use crate::query::ask;
 use crate::turn::Turn;
 
@@ -154,7 +154,8 @@ impl Drawer {
             self.sweep = Some(Sweep { page: page + 1, gap, ..Sweep::at(turn.now) });
         } else if turn.carrier.is_jammed() {
             // More may be on their way to the ward.
-            self.sweep = Some(Sweep { gap: gap * 2, ..Sweep::at(turn.after_about(gap * 2)) });
+            let gap = (gap * 2).min(GAP_MAX);
+            self.sweep = Some(Sweep { gap, ..Sweep::at(turn.after_about(gap)) });
         }
     }
 }

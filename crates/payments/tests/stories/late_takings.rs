@@ -54,10 +54,10 @@ fn in_a_jam_a_dozen_late_payments_cross_the_valley_in_one_certificate_and_need_n
 
 #[test]
 fn in_a_jam_the_first_question_that_gets_through_brings_the_till_all_that_the_ward_has_paid_it() {
-    let (mut exchange, requests, _) = jam_after_the_close();
+    let (mut exchange, requests, sale) = jam_after_the_close();
     exchange.lose(|from, to, _| to == handset(VENDOR) && [ANN, BEN, CAT].map(handset).contains(&from));
     exchange.wait_s(8 * HOUR);
-    assert!(are_completed(&exchange, &requests));
+    assert!(are_completed(&exchange, &requests) && exchange.is_sale_proven(VENDOR, sale, 100));
 }
 
 #[test]
@@ -86,6 +86,22 @@ fn a_till_stops_gathering_when_the_jam_ends_and_a_restart_loses_none() {
         exchange.wait_s(if restarts { 2 * HOUR } else { HOUR / 3 });
         assert!(are_completed(&exchange, &requests) && exchange.is_sale_proven(VENDOR, sale, 100));
     }
+}
+
+#[test]
+fn a_restart_between_the_first_question_and_its_sweeps_answer_loses_no_payment_and_no_sale() {
+    let (mut exchange, requests, sale) = jam_after_the_close();
+    exchange.lose(|from, to, _| matches!(from, Address::Relay(_)) && to == handset(VENDOR));
+    let deadline = exchange.now + Duration::from_secs(4 * HOUR);
+    while exchange.now < deadline && count_to_vendor(&exchange, |_| true) == 0 {
+        exchange.wait_s(10);
+    }
+    assert_eq!(exchange.balance(VENDOR), 0);
+    exchange.switch_on(handset(VENDOR));
+    exchange.heal();
+    exchange.is_jammed = false;
+    exchange.wait_s(2 * HOUR);
+    assert!(are_completed(&exchange, &requests) && exchange.is_sale_proven(VENDOR, sale, 100));
 }
 
 #[test]

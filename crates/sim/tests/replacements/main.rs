@@ -244,8 +244,10 @@ fn a_replaced_handset_that_comes_back_into_reach_acknowledges_no_text() {
 #[test]
 fn a_replacement_goes_on_telling_the_old_handset_after_it_resumes() {
     always(1, |valley, cast| {
-        let new = replace(valley, cast, cast.home, cast.home);
+        // Beside the new one it may overhear the takeover, and need no telling.
+        let new = replace(valley, cast, cast.away, cast.home);
         valley.switch_off(new);
+        valley.carry(cast.old, cast.home);
         valley.run(HOUR);
         assert!(!has_stood_down(valley, cast));
         valley.switch_on(new, Start::Resume);
@@ -282,7 +284,7 @@ fn acknowledge_behind_a_cut(valley: &mut Valley, cast: Cast) -> RadioId {
 fn assert_gets(valley: &mut Valley, cast: Cast, new: RadioId, bodies: &[&str]) {
     let is_settled = |it: &Valley| it.handset(cast.beas).outbox().iter().all(|it| it.delivered);
     assert!(
-        valley.within(8 * HOUR, |it| it.inbox(new) == bodies && is_settled(it)),
+        valley.within(4 * HOUR, |it| it.inbox(new) == bodies && is_settled(it)),
         "{:?}",
         valley.inbox(new)
     );

@@ -82,9 +82,9 @@ fn a_hold_whose_curb_never_comes_refuses_nothing_and_stands_until_a_thaw() {
     let request = exchange.pay(ANN, BEN, 100);
     pass_hours(&mut exchange, 60);
     assert_eq!(exchange.outcome(request), None);
-    exchange.switch_off(handset(ANN));
+    exchange.lose(|from, to, _| [from, to].contains(&handset(ANN)));
     [true, false].into_iter().for_each(|is_frozen| amend(&mut exchange, freeze(is_frozen), &[]));
-    exchange.switch_on(handset(ANN));
+    exchange.heal();
     exchange.wait_s(4 * HOUR_S);
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
