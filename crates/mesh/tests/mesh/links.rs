@@ -160,10 +160,11 @@ fn texts_cross_a_weak_link_to_a_handset_that_was_surveyed_as_strong() {
 /// Relay 2 starts afresh, so all that it knows of its link with relay 1 is what relay 1 says.
 #[test]
 fn a_true_advertisement_is_believed() {
-    (0..6).for_each(believes_an_advertisement);
+    let advised: Vec<_> = (0..6).map(sf_on_an_advertisement).collect();
+    assert!(advised.iter().any(|&sf| sf > Sf7), "{advised:?}");
 }
 
-fn believes_an_advertisement(seed: u64) {
+fn sf_on_an_advertisement(seed: u64) -> SpreadingFactor {
     let valley = &mut Valley::with_links(ATLAS.clone(), &with_link(survey(), 1, 2, Some(-9.0)), seed);
     late_of(valley, 100);
     let advertisement = loop {
@@ -194,7 +195,8 @@ fn believes_an_advertisement(seed: u64) {
     // By how faint the link is said to be, the text goes more slowly or by another relay.
     let (advised, surveyed) = (way_after(valley, &advertisement), way_after(valley, &[]));
     assert_eq!(surveyed, (Sf7, Some(RelayId(1))), "seed {seed}");
-    assert_ne!(advised, surveyed, "seed {seed}");
+    assert!(advised.0 > Sf7 || advised.1.is_some_and(|it| it != RelayId(1)), "{advised:?}, seed {seed}");
+    advised.0
 }
 
 #[test]
