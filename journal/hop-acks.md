@@ -36,6 +36,8 @@ The summary shares a frame's whole time among its parts, so it counts an ack tha
 
 **Gathering.** An ack waited 30 s, and up to 50 s more at a spent relay, whatever its frame cost. That second part is now in step with the frame's airtime, three times as long for a handset, and 450 s at most.
 The sender works out the same figure and waits for it. A slow spot's acks then mostly ride on its last hops and beacons. While a market trades, lone acks at SF7 fell from 10 and 12% of the texts' floor to 4 and 2%, in runs with the overflow below, and a delay that grew faster with load than the one kept.
+**At first acks to relays gathered so at any spent relay, which was a mistake.** One that has just started is dry too. In the story of a wiped relay behind a link at SF10, 49 of 1,260 starts then took over an hour, for 16.
+They now gather longer only behind a backlog, which gives 16 again. The days on this page were played before that repair.
 On a quiet evening (`ordinary-day` 5) texts took 6 / 82 / 225 s for 6 / 80 / 216, since a lost frame is noticed later.
 
 **Staying.** The survey gave one spot of 52 handsets a keeper whose link does not exist. Each handset went round a cycle: it hailed, listened at SF10, moved for its keeper's silence to a spot that listens at SF7,
