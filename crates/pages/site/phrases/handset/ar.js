@@ -178,7 +178,6 @@ export default {
   "{0} has left the exchange, as far as this handset has heard: if they are back, try again in a few minutes": "غادر {0} الشبكة بحسب علم هذا الجهاز: إن كان قد عاد فأعد المحاولة خلال دقائق",
   "{0} is of another household, and needs another handset": "{0} من بيت آخر، ويحتاج إلى جهاز آخر",
   "{0} of that payment was refunded from another handset, so this one refunds no more of it: do not give that back a second time": "رُدّ {0} من تلك الدفعة من جهاز آخر، فلن يردّ هذا الجهاز المزيد منها: لا تُعد ذلك المبلغ مرة ثانية",
-  "{0}. Give the sheet again later, for the rest": "{0}. أدخل القائمة لاحقًا من أجل الباقي",
   "“{0}” is leaving the exchange, or has left: delete this line": "«{0}» يغادر الشبكة أو قد غادرها: احذف هذا السطر",
   "“{0}” is on line {1} too: make the two one, or give each a note of its own": "«{0}» موجود في السطر {1} أيضًا: ادمج السطرين، أو أعط كلًا منهما ملاحظة خاصة",
   "“{0}” is the payer: delete this line": "«{0}» هو الدافع: احذف هذا السطر",

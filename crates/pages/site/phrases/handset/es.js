@@ -178,7 +178,6 @@ export default {
   "{0} has left the exchange, as far as this handset has heard: if they are back, try again in a few minutes": "{0} ha dejado la red, por lo que sabe este aparato: si ha vuelto, prueba otra vez en unos minutos",
   "{0} is of another household, and needs another handset": "{0} es de otro hogar, y necesita otro aparato",
   "{0} of that payment was refunded from another handset, so this one refunds no more of it: do not give that back a second time": "se reembolsaron {0} de ese pago desde otro aparato, así que este no reembolsa más: no devuelvas eso por segunda vez",
-  "{0}. Give the sheet again later, for the rest": "{0}. Vuelve a dar la lista más tarde, para el resto",
   "“{0}” is leaving the exchange, or has left: delete this line": "«{0}» está dejando la red, o la ha dejado: borra esta línea",
   "“{0}” is on line {1} too: make the two one, or give each a note of its own": "«{0}» también está en la línea {1}: une las dos, o dale a cada una su propia nota",
   "“{0}” is the payer: delete this line": "«{0}» es quien paga: borra esta línea",
