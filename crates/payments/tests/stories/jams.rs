@@ -489,9 +489,12 @@ fn in_a_jam_a_ward_tries_for_a_checkpoint_only_after_twelve_hours_and_at_once_af
         exchange.wait_s(seconds);
         exchange.said.iter().filter(|(.., it)| drafts_checkpoint(it)).count()
     };
-    assert_eq!(tries_in(&mut exchange, 9 * HOUR), 0);
-    let tries = tries_in(&mut exchange, 5 * HOUR);
-    assert!((1..=7).contains(&tries), "{tries} tries");
+    // The trade has taken 100 minutes. So these are the hours up to 11:40 and 13:40 of the jam, and to 23:40 and 25:40.
+    for quiet_hours in [9, 10] {
+        assert_eq!(tries_in(&mut exchange, quiet_hours * HOUR), 0);
+        let tries = tries_in(&mut exchange, 2 * HOUR);
+        assert!((1..=7).contains(&tries), "{tries} tries");
+    }
     exchange.is_jammed = false;
     assert!(tries_in(&mut exchange, 600) > 0);
 }
