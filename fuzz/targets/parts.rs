@@ -54,11 +54,11 @@ impl Cast for Parts {
         let (held, others) = self.heard;
         self.heard = if part == *genuine { (held.with(part.index), others) } else { (held, others + 1) };
         match self.hearer.hear(Message::CryPart { load: None, part }, &stage.charter) {
-            Some(cry) => {
+            cry @ Message::Cry { .. } => {
                 assert_eq!(cry, Message::Cry { certificate: self.certificate.clone(), load: None });
                 self.heard = Default::default();
             }
-            None => {
+            _ => {
                 let held = (0..Part::INDICES).filter(|&index| self.heard.0.contains(index)).count();
                 assert!(held < genuine.count.into() || self.heard.1 > 6);
             }

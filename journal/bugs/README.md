@@ -519,3 +519,4 @@ Not every number is used.
 | [982](982-a-backup-brought-back-a-withdrawn-bill.md) | A backup brought back a withdrawn bill | fixed |
 | [983](983-a-refusal-had-done-something.md) | A refusal had done something | fixed |
 | [984](984-closed-books-changed.md) | Closed books changed, and audits and dues were wrong | fixed |
+| [1010](1010-a-replaced-relay-never-wakes-in-a-dry-ward.md) | A replaced relay never wakes in a dry ward | open |
