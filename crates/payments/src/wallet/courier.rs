@@ -7,14 +7,15 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, HandsetId, MemberId, Urgency};
+use harrow_charter::{Address, HandsetId, MemberId, Parcel, Urgency};
 use harrow_ledger::wallet::Delivery;
 use rand::Rng;
 
 use super::purse::Purse;
 use crate::message::Message;
-use crate::papers::{Order, SaleLink};
-use crate::parameters::lags::{HANDING, HANDINGS, LINKS_WAIT, PASSENGERS_LAGS};
+use crate::papers::{Order, SaleLink, Wire};
+use crate::parameters::deliveries::JAM_TIMEOUT;
+use crate::parameters::lags::{HANDING, HANDINGS, LINKS_WAIT, PASSENGERS_LAGS, PASSENGERS_WAIT_MAX};
 use crate::turn::Turn;
 
 /// A payer's part in the showing.
@@ -32,6 +33,10 @@ pub enum Role {
         courier: HandsetId,
         /// How often it has handed its link over.
         handings: u32,
+        /// The payee's, as last known. A long queue outlasts the neighbours' memory of it.
+        lag: Option<Duration>,
+        /// When there was last word of a jam, in which the showing most likely waited.
+        jammed_at: Time,
     },
 }
 
@@ -46,9 +51,13 @@ impl Role {
     pub fn among(turn: &Turn, own: MemberId, sharers: &[MemberId], aggregator: HandsetId) -> Self {
         let handset_of = |member| turn.charter.member(member).handset;
         match sharers.iter().min_by_key(|&&it| handset_of(it) != aggregator) {
-            Some(&courier) if courier != own => {
-                Self::Passenger { since: turn.now, courier: handset_of(courier), handings: 0 }
-            }
+            Some(&courier) if courier != own => Self::Passenger {
+                since: turn.now,
+                courier: handset_of(courier),
+                handings: 0,
+                lag: None,
+                jammed_at: turn.now,
+            },
             _ if sharers.iter().all(|&it| it == own) => Self::Alone,
             _ => Self::Courier { since: turn.now, links: BTreeMap::new() },
         }
@@ -59,15 +68,21 @@ impl Role {
         HANDING.mul_f32(turn.dice.random())
     }
 
-    /// How much longer it keeps off the relays, while the payee has this lag. A passenger hands its link over meanwhile.
-    pub fn defer(&mut self, turn: &mut Turn, owed: &Delivery, lag: Duration) -> Duration {
+    /// How much longer it keeps off the relays, if the payee has this lag. A passenger hands its link over meanwhile.
+    pub fn defer(&mut self, turn: &mut Turn, owed: &Delivery, lag_now: Option<Duration>) -> Duration {
         match self {
-            Self::Alone => Duration::ZERO,
-            Self::Courier { since, .. } => (*since + LINKS_WAIT).since(turn.now),
-            Self::Passenger { since, courier, handings } => {
+            Self::Courier { since, .. } if lag_now.is_some() => (*since + LINKS_WAIT).since(turn.now),
+            Self::Alone | Self::Courier { .. } => Duration::ZERO,
+            Self::Passenger { since, courier, handings, lag, jammed_at } => {
+                *lag = lag_now.or(*lag);
+                let Some(lag) = *lag else { return Duration::ZERO };
+                if turn.carrier.is_jammed() {
+                    *jammed_at = turn.now;
+                }
                 let is_awaited = *handings < HANDINGS && turn.now.since(*since) < LINKS_WAIT;
                 let Some(link) = link_with_note(owed).filter(|_| is_awaited).cloned() else {
-                    return (*since + lag * PASSENGERS_LAGS).since(turn.now);
+                    let asks_at = *jammed_at + (lag * PASSENGERS_LAGS).min(PASSENGERS_WAIT_MAX);
+                    return asks_at.min(*since + JAM_TIMEOUT).since(turn.now);
                 };
                 let message = Message::Link { order: owed.order, link, wants_receipt: false };
                 turn.send(Address::InEarshot(*courier), Urgency::Payment, &message);
@@ -87,12 +102,16 @@ impl Role {
         }
     }
 
-    /// `None` unless it is the courier.
-    pub fn showing(&mut self, owed: &Delivery) -> Option<Message> {
+    /// `None` unless it is the courier. A link that does not fit in the parcel is left for its payer to send.
+    pub fn showing(&mut self, turn: &Turn, owed: &Delivery) -> Option<Message> {
         link_with_note(owed).inspect(|link| self.hear_link(owed, &owed.order, link));
         let Self::Courier { links, .. } = self else { return None };
-        let links = Vec::from_iter(links.clone());
-        Some(Message::ShowLinked { certificate: owed.certificate.clone(), links })
+        let with = |count| Message::ShowLinked {
+            certificate: owed.certificate.clone(),
+            links: links.iter().take(count).map(|(&place, link)| (place, link.clone())).collect(),
+        };
+        let fits = |&count: &usize| with(count).to_bytes(turn.charter).len() <= Parcel::BYTES_MAX;
+        Some(with(Vec::from_iter(1..=links.len()).partition_point(fits)))
     }
 }
 
