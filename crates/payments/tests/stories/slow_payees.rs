@@ -1,7 +1,8 @@
 //! A village pays dues to a treasurer who has fallen behind.
 
 use harrow_base::RequestId;
-use harrow_charter::{Address, MemberId};
+use harrow_charter::{Address, MemberId, Parcel};
+use harrow_ledger::papers::{NOTE_BYTES_MAX, Wire};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Released};
 use harrow_payments::wallet::{PaidFor, Purchase};
@@ -110,7 +111,7 @@ fn a_slow_payee_is_paid_though_the_courier_is_switched_off() {
     exchange.wait_s(20);
     exchange.switch_off(courier);
     exchange.heal();
-    exchange.wait_s(7 * 3600);
+    exchange.wait_s(4 * 3600);
     for (payer, request) in VILLAGE.into_iter().zip(requests).filter(|it| handset(it.0) != courier) {
         assert_eq!(exchange.outcome(request), Some(Completed), "{payer:?}");
     }
@@ -133,4 +134,34 @@ fn one_lost_showing_does_not_make_a_payee_slow() {
     let request = exchange.pay(ANN, VENDOR, 200);
     exchange.wait_s(60);
     assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_showing_reaches_a_slow_payee_though_its_notes_would_not_fit_in_a_parcel() {
+    let mut exchange = behind();
+    let requests = Vec::from_iter(VILLAGE.repeat(3).into_iter().map(|payer| {
+        let note = "n".repeat(NOTE_BYTES_MAX);
+        let dues = Purchase { note, ..purchase(payer, VENDOR, 20, PaidFor::Anything) };
+        exchange.key_in(handset(payer), dues).unwrap()
+    }));
+    wait_for_batch(&mut exchange);
+    let charter = exchange.charter.clone();
+    exchange.lose(move |_, _, message| message.to_bytes(&charter).len() > Parcel::BYTES_MAX);
+    exchange.wait_s(600);
+    assert!(are_completed(&exchange, &requests));
+    exchange.wait_s(8 * 3600);
+    let links = exchange.wallet(VENDOR).linked_orders(VENDOR);
+    assert_eq!(links.iter().filter(|it| it.memo.note.len() == NOTE_BYTES_MAX).count(), 12);
+}
+
+#[test]
+fn in_a_jam_the_other_payers_leave_a_slow_payee_to_the_courier_for_twelve_hours() {
+    let mut exchange = behind();
+    exchange.is_jammed = true;
+    pay_dues(&mut exchange);
+    wait_for_batch(&mut exchange);
+    exchange.wait_s(11 * 3600);
+    assert_eq!(sent_about_dues(&exchange), 1);
+    exchange.wait_s(2 * 3600);
+    assert!(sent_about_dues(&exchange) >= 4);
 }
