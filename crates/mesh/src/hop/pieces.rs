@@ -9,8 +9,11 @@ use harrow_charter::{Address, Parcel};
 use crate::Port;
 use crate::wire::{End, PART_BYTES, Part, Piece};
 
-/// How many parcels can be half here at once. The one that has waited longest makes room.
-const HALVES_MAX: usize = 48;
+/// The memory for parcels that are half here, which is 48 of the longest. The one that has waited longest makes room. Behind
+/// two backlogged relays a parcel's pieces come hours apart, so a busy payee has over a hundred short halves at once.
+const HALVES_BYTES_MAX: usize = 48 * (Parcel::BYTES_MAX + HALF_BYTES);
+/// What one takes beside its pieces' bytes.
+const HALF_BYTES: usize = 96;
 
 /// Empty if the parcel is too long to send at all.
 pub fn cut(port: Port, from: End, to: End, parcel: &Parcel, one_frame_bytes: usize) -> Vec<Piece> {
@@ -50,6 +53,10 @@ impl Half {
         }
     }
 
+    fn bytes(&self) -> usize {
+        self.parts.iter().map(|(_, bytes)| bytes.len()).sum()
+    }
+
     fn is_whole(&self) -> bool {
         let finest = self.parts.iter().map(|(part, _)| part.count).max().unwrap_or(1);
         self.parts.iter().map(|(part, _)| finest / part.count).sum::<u8>() == finest
@@ -64,18 +71,46 @@ impl Halves {
         let mut half = self.0.remove(&key).unwrap_or_default();
         half.touched = now;
         half.insert(part, piece.bytes);
-        if half.parts.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > Parcel::BYTES_MAX {
+        if half.bytes() > Parcel::BYTES_MAX {
             return None;
         }
         if half.is_whole() {
             let whole: Vec<u8> = half.parts.into_iter().flat_map(|(_, bytes)| bytes).collect();
             return (Part::check_of(&whole) == part.check).then_some(whole);
         }
-        if self.0.len() >= HALVES_MAX {
+        while self.0.values().chain([&half]).map(|it| it.bytes() + HALF_BYTES).sum::<usize>()
+            > HALVES_BYTES_MAX
+        {
             let oldest = *self.0.iter().min_by_key(|(_, half)| half.touched)?.0;
             self.0.remove(&oldest);
         }
         self.0.insert(key, half);
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harrow_base::radio::Purpose;
+    use harrow_charter::{Class, Urgency};
+
+    use super::*;
+
+    /// How many parcels of two pieces come whole, if all the first pieces come before any second.
+    fn whole_of(parcels: u16) -> usize {
+        let pieces = Vec::from_iter((0..parcels).map(|number| {
+            let (to, bytes) = (Address::Nearby, number.to_le_bytes().repeat(150));
+            let (urgency, class, purpose) = (Urgency::Text, Class::Certificate, Purpose::Certificates);
+            cut(Port::Ledger, End::Nearby, End::Nearby, &Parcel { to, urgency, class, purpose, bytes }, 180)
+        }));
+        let mut halves = Halves::default();
+        let in_turn = pieces.iter().map(|it| &it[0]).chain(pieces.iter().rev().map(|it| &it[1]));
+        in_turn.zip(0..).filter_map(|(it, at)| halves.add(Time::from_secs(at), it.clone())).count()
+    }
+
+    #[test]
+    fn two_hundred_short_parcels_can_be_half_here_at_once_and_a_thousand_cannot() {
+        assert_eq!(whole_of(200), 200);
+        assert!(whole_of(1000) < 300);
     }
 }
