@@ -66,6 +66,23 @@ Weighed, and not built:
 - **The ward merges and reissues.** It saves no receipt and no note, and those were the larger part. A village's own batch needs no second round of signatures.
 - **A strict window,** opened by each list of receipts. A handset that missed the list would wait for good, and the villages' slots give the same rate.
 
+## On valleys that were kept back
+
+With real signatures and the day's other changes, `dues` left 1,306, 0 and 341 unpaid in valleys 21, 22 and 23, where 0.6.0 left 641, 12 and 10. Three faults were then mended:
+
+- **A handset kept only 48 half-arrived parcels.** A showing with notes is several pieces, which two backlogged relays bring hours apart. In valley 23, 534 of 535 pieces arrived, and over 1,200 payments did not. The bound is now on bytes, at about the same memory. This was the cause.
+- A showing with long notes could exceed a parcel, which the mesh drops in silence. A reader found that.
+- The other payers' wait grew five times as fast as the clock, and ended only when the lag was forgotten, which in a jam was for all at once. It now ends three hours after any jam, or after 12.
+
+| at hour 17, one run each: unpaid, and payers not told | valley 21 | valley 23 | valley 1 |
+|---|---|---|---|
+| 0.6.0, with real signatures in the first two | 641, 3,055 | 10, about 2,240 | |
+| The last two mends alone, counting those overdue | 1,467, 1,697 | 791, 1,244 | 4, 152 |
+| All three | 0, 94 | 0, 0 or 1 | 0, 24 |
+
+So valleys 21 and 23 are no longer kept back, and valley 22 was not played again. **The aim of 12 hours is missed for some payers' receipts.** They have most likely missed their list, and wait out the jam.
+A till's sweep now also fetches payments whose showings are still queued. In valley 1 a payment then costs the relays 1,838 ms, for 1,237 before the sweep and these mends.
+
 ## Other days
 
 Three lucks each, before the reading above. With the cold start's hold alone, `market-day` 17 gives the very same figures. With the changes for `dues` it takes 44 / 71–73 / 103–106, for 44 / 72–73 / 104–107.
@@ -76,7 +93,7 @@ One channel is as it was. Every payment ends, and the longest takes 9 to 11 hour
 ## What is left
 
 - **`dues` is bound by the treasurer's relay.** A payment with its note is about 18 bytes, so 4,000 need four hours of one relay's budget. The first hour is lost to the lone showings of the first ten minutes, whose timeout is 20 s however far the payee.
-- A payer who misses the list of receipts waits for up to six hours, since neighbours are not asked.
+- A payer who misses the list of receipts waits for up to 12 hours, since neighbours are not asked.
 - Two cold markets in nine left a dozen payments at hour 4. They were not traced. Hundreds of balances are still unchecked then.
 - No test covers the backlogged handset's price, or that a relay credits what it delivers. Only the share's arithmetic has one.
 - A payer who comes home without its certificate is sent the whole batch by its ward. That was the largest cost after the close before the fix, and may be on other bad days.
