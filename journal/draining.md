@@ -76,9 +76,9 @@ With real signatures and the day's other changes, `dues` left 1,306, 0 and 341 u
 
 | at hour 17, one run each: unpaid, and payers not told | valley 21 | valley 23 | valley 1 |
 |---|---|---|---|
-| 0.6.0, with real signatures in the first two | 641, 3,055 | 10, about 2,240 | |
+| 0.6.0, with real signatures in the first two | 641, 3,055 | 10, 2,238 | |
 | The last two mends alone, counting those overdue | 1,467, 1,697 | 791, 1,244 | 4, 152 |
-| All three | 0, 94 | 0, 0 or 1 | 0, 24 |
+| All three | 0, 94 | 0, 0 | 0, 24 |
 
 So valleys 21 and 23 are no longer kept back, and valley 22 was not played again. **The aim of 12 hours is missed for some payers' receipts.** They have most likely missed their list, and wait out the jam.
 A till's sweep now also fetches payments whose showings are still queued. In valley 1 a payment then costs the relays 1,838 ms, for 1,237 before the sweep and these mends.
