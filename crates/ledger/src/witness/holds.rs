@@ -47,7 +47,7 @@ impl Hold {
     }
 
     /// A change of its own kind does, and so do a thaw and the member's going. A new limit says nothing of a thief.
-    fn is_ended_by(&self, change: &Change) -> bool {
+    pub fn is_ended_by(&self, change: &Change) -> bool {
         let (member, does_end) = match *change {
             Change::Freeze { member, is_frozen } => (member, !is_frozen || self.ban == Ban::Paying),
             Change::Move(Move { member, .. }) => (member, self.ban == Ban::Paying),

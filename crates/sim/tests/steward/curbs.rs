@@ -251,6 +251,66 @@ fn a_thaw_just_after_the_next_desk_restarts_ends_a_hold_that_outlasts_the_freeze
     assert_eq!(lose_a_freeze(&day, &lost, &later, restart, 8), (true, vec![]));
 }
 
+/// The `lost` changes go undecided with the desk, behind six to another member. The member pays 10.00 after four hours, and
+/// the next desk makes the `later` ones at those hours. Gives what the payer is told, and the log.
+fn pay_behind_lost_changes(
+    day: &SignUpDay,
+    lost: &[Change],
+    later: &[(u64, Change)],
+) -> (Option<Outcome>, Vec<Change>) {
+    let (charter, at) = (&day.founded.charter, day.curbed_at);
+    let deciders = &day.other_deciders()[..3];
+    let back = deciders.iter().map(|&it| (at + HOUR, Verb::On { node: charter.relay_name(it).into() }));
+    let faults = deaths(at - 600, deciders, charter).into_iter().chain(lose_desk(at + 600)).chain(back);
+    let scenario = day.scenario(faults.chain([(at + 4 * HOUR, pay(1, day.far, STEWARD, 1000))]));
+    let others = (6000..6006).map(|n: u64| Change::Limit { member: STEWARD, limit: n.try_into().unwrap() });
+    let lost = (at..).step_by(5).zip(others.chain(lost.to_vec()));
+    let later = later.iter().map(|(hours, change)| (at + hours * HOUR, change.clone()));
+    let mut simulation = play(&scenario, &day.tasks(&scenario, lost.chain(later)), at + 9 * HOUR);
+    let log = handset(&scenario, &simulation, STEWARD).charter().amendments();
+    let log = Vec::from_iter(log.iter().map(|it| it.change.clone()));
+    (Fates::of(&scenario, &simulation.take_stock().record).payments[0].told.map(|it| it.1), log)
+}
+
+#[test]
+fn a_new_limit_ends_the_hold_of_a_lost_one_however_many_changes_were_lost_with_it() {
+    let day = SignUpDay::new(40, 0);
+    let lost = [day.limit(6000), day.limit(10)];
+    assert_eq!(pay_behind_lost_changes(&day, &lost, &[]).0, None, "there is no hold");
+    let (told, log) = pay_behind_lost_changes(&day, &lost, &[(6, day.limit(4000))]);
+    assert_eq!(told, Some(Outcome::Completed));
+    assert_eq!(log, [vec![Change::Lapse; 7], vec![day.limit(4000)]].concat());
+}
+
+#[test]
+fn a_thaw_ends_the_hold_of_a_lost_limit_and_the_payment_that_waited_completes() {
+    let day = SignUpDay::new(40, 0);
+    [vec![day.limit(10)], vec![day.limit(6000), day.limit(10)]].into_par_iter().for_each(|lost| {
+        let (told, log) = pay_behind_lost_changes(&day, &lost, &[(6, day.freeze(false))]);
+        assert_eq!(told, Some(Outcome::Completed), "{log:?}");
+        assert!(!log.contains(&day.freeze(true)) && log.ends_with(&[day.limit(5000)]), "{log:?}");
+    });
+}
+
+#[test]
+fn a_limit_that_ends_the_hold_of_a_lost_one_leaves_that_of_a_lost_freeze() {
+    let day = SignUpDay::new(40, 0);
+    let lost = [day.limit(6000), day.limit(10), day.freeze(true)];
+    let (told, log) = pay_behind_lost_changes(&day, &lost, &[(6, day.limit(4000))]);
+    assert!(log.ends_with(&[Change::Lapse, day.limit(4000)]), "{log:?}");
+    assert_eq!(told, None);
+}
+
+/// Expected to fail: the charter takes a thaw only after a freeze, which refuses what waits.
+#[test]
+#[should_panic(expected = "the payment that waited is Some(Refused)")]
+fn a_thaw_ends_the_hold_of_a_lost_freeze_and_the_payment_that_waited_completes() {
+    let day = SignUpDay::new(40, 0);
+    let lost = [day.freeze(true), day.freeze(false)];
+    let (told, _) = pay_behind_lost_changes(&day, &lost, &[(6, day.freeze(false))]);
+    assert!(told == Some(Outcome::Completed), "the payment that waited is {told:?}");
+}
+
 #[test]
 fn a_leaving_that_cannot_be_decided_stops_payments_to_the_member_within_two_hours() {
     let (day, leaver) = (SignUpDay::new(40, 0), BEN);

@@ -67,20 +67,12 @@ impl Desk {
                 None => TaskError::CatchingUp,
             });
         }
-        if let Change::Freeze { member, is_frozen: false } = change {
-            self.make_up_for_lost_words(turn, member)?;
+        if let Change::Freeze { member, is_frozen: false } = change
+            && let Some(changes) = self.lost_curbs.changes_for_thaw(member, self.draft(turn.charter))
+        {
+            return changes.into_iter().try_for_each(|it| self.judge(turn, it));
         }
         self.judge(turn, change)
-    }
-
-    /// Only the log can end a hold. So ahead of a thaw, freezes and thaws take the numbers that were lost.
-    fn make_up_for_lost_words(&mut self, turn: &mut Turn, member: MemberId) -> Result<(), TaskError> {
-        while self.lost_curbs.outlasts_thaw(member, self.draft(turn.charter)) {
-            tracing::warn!(?member, "ending a hold whose curb was lost with a desk");
-            let is_frozen = !self.draft(turn.charter).is_frozen(member);
-            self.judge(turn, Change::Freeze { member, is_frozen })?;
-        }
-        Ok(())
     }
 
     /// Queues the change unless something stands in its way.
@@ -117,9 +109,19 @@ impl Desk {
             }
             _ => {}
         }
+        let last_lost = self.lost_curbs.last_lost_number(&change, draft);
+        if last_lost.is_some() {
+            // A change that is refused leaves no lapses behind.
+            try_out()?;
+        }
         // A deputy is dismissed ahead of the change that puts them in doubt, so no takeover can follow that change.
         if draft.deputy().is_some() && try_out()?.is_deputy_in_doubt() {
             self.enqueue(turn, Change::Deputy(None))?;
+        }
+        // No amendment ends a hold until the log has passed its number. A lapse forbids nothing, and ends no hold.
+        for number in self.draft(turn.charter).edition() + 1..=last_lost.unwrap_or(0) {
+            tracing::warn!(number, "filling a number that was lost with a desk, to end a hold");
+            self.enqueue(turn, Change::Lapse)?;
         }
         self.enqueue(turn, change)
     }

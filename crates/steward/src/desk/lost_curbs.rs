@@ -5,6 +5,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_charter::stewardship::Change;
 use harrow_charter::{Charter, MemberId, RelayId};
 use harrow_ledger::rules::VOUCHERS;
 use harrow_ledger::witness::{Ban, Hold};
@@ -73,14 +74,31 @@ impl LostCurbs {
         lost.into_iter().filter(forbids_more).map(count).collect()
     }
 
-    /// Whether a hold on the member would still stand if the steward thawed them now.
-    pub fn outlasts_thaw(&self, member: MemberId, draft: &Charter) -> bool {
-        if draft.is_frozen(member) {
-            // A liar could name any number, and have the log filled up to it.
-            self.count_holders(draft, |it| it.member == member && it.after > draft.edition()) >= VOUCHERS
+    /// The number up to which the log must be filled, if the change is to end the holds that it should.
+    pub fn last_lost_number(&self, change: &Change, draft: &Charter) -> Option<u32> {
+        let is_ahead = |it: &Hold| it.after > draft.edition() && it.is_ended_by(change);
+        // A liar could name any number, and have the log filled up to it.
+        let is_vouched_for =
+            |&number: &u32| self.count_holders(draft, |it| is_ahead(it) && it.after >= number) >= VOUCHERS;
+        self.standing(draft)
+            .filter(|(_, it)| is_ahead(it))
+            .map(|(_, it)| it.after)
+            .filter(is_vouched_for)
+            .max()
+    }
+
+    /// The charter takes no thaw of an account that is not frozen. So for one that is only held, these stand for it: the
+    /// least curb that ends the holds, and its undoing.
+    pub fn changes_for_thaw(&self, member: MemberId, draft: &Charter) -> Option<[Change; 2]> {
+        let bans = Vec::from_iter(self.list(draft).iter().filter(|it| it.member == member).map(|it| it.ban));
+        if bans.is_empty() || draft.is_frozen(member) {
+            None
+        } else if bans.iter().all(|it| matches!(it, Ban::PayingBeyond(_))) {
+            let limit = draft.member(member).credit_limit;
+            let lower = (limit.hundredths() - 1).try_into().expect("a listed limit is lower still");
+            Some([lower, limit].map(|limit| Change::Limit { member, limit }))
         } else {
-            // The charter takes no thaw of an account that is not frozen.
-            self.count_holders(draft, |it| it.member == member) > 0
+            Some([true, false].map(|is_frozen| Change::Freeze { member, is_frozen }))
         }
     }
 }
