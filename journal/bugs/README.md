@@ -514,6 +514,7 @@ Not every number is used.
 | [964](964-texts-taken-behind-a-cut.md) | Texts that a replaced handset acknowledged behind a cut never reached the member | partly fixed |
 | [965](965-a-restored-part-was-called-left-out.md) | Home said that a housemate's part of a backup was left out, though both had restored theirs | fixed |
 | [966](966-a-round-of-questions-for-each-lost-run.md) | A desk that follows a lost one takes minutes for each of its runs | fixed |
+| [967](967-an-undated-text-taken-behind-a-cut.md) | A text that a replaced handset acknowledged was still lost if it had no date | fixed |
 | [968](968-a-lost-limit-outlived-new-ones.md) | A lost limit's hold outlived new limits, and its thaw refused the waiting payment | partly fixed |
 | [980](980-a-bill-was-inferred-from-texts.md) | A bill came back, vanished or asked for too little | fixed |
 | [981](981-a-restored-till-reopened-a-paid-bill.md) | A restored till reopened a paid bill | fixed |

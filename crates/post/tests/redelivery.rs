@@ -96,3 +96,43 @@ fn a_text_that_its_sender_has_deleted_holds_up_no_later_one() {
     valley.run(6 * HOUR);
     assert_eq!(valley.inbox(BOB), ["2"]);
 }
+
+/// Ann's handset has no date as she writes this, and then restarts.
+fn write_undated(valley: &mut Valley, body: &str) {
+    valley.date = |_| None;
+    valley.write(ANN, BOB, body);
+    valley.run(HOUR);
+    valley.restart(ANN);
+    valley.date = Some;
+}
+
+#[test]
+fn a_text_with_no_date_goes_again_on_either_handsets_word_and_shields_no_earlier_one() {
+    for (dated, stands_down) in [(&[][..], false), (&[], true), (&["dated"], false), (&["dated"], true)] {
+        let mut valley = Valley::new(0);
+        let date = take_on_the_old_handset(&mut valley, dated);
+        write_undated(&mut valley, "undated");
+        if stands_down {
+            let word = stand_down(&mut valley, date);
+            valley.deliver(&word);
+            valley.run(6 * HOUR);
+        } else {
+            valley.swap_with_spare(BOB);
+        }
+        valley.write(ANN, BOB, "next");
+        valley.run(6 * HOUR);
+        assert_eq!(valley.inbox(BOB), [dated, &["undated", "next"]].concat());
+        assert!(valley.is_settled());
+    }
+}
+
+#[test]
+fn a_text_with_no_date_stays_delivered_if_a_later_one_is_from_before_the_takeover() {
+    let mut valley = Valley::new(0);
+    write_undated(&mut valley, "old");
+    let date = take_on_the_old_handset(&mut valley, &["1"]);
+    let word = stand_down(&mut valley, date);
+    valley.deliver(&word);
+    valley.run(6 * HOUR);
+    assert_eq!(valley.inbox(BOB), ["1"]);
+}

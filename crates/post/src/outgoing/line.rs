@@ -106,8 +106,8 @@ impl Outgoing {
         self.is_spent |= end == End::GivenUp || self.detour().map(Unsent::life) != line;
     }
 
-    /// Has the texts that were written from this `date` on wait again, as far back as all still have their words. Says whether
-    /// any had been acknowledged. A new life must then begin.
+    /// Has every text wait again that is not known to be from before this `date`, as far back as all still have their words.
+    /// One with no date is known to be so only by a later one. Says whether any had been acknowledged. A new life must then begin.
     pub fn take_back_acks(
         &mut self,
         now: Time,
@@ -115,12 +115,17 @@ impl Outgoing {
         date: Time,
         writes: &mut Writes,
     ) -> bool {
-        let may_go_again = |&at: &u64| {
+        let is_earlier = |&at: &u64| {
             let it = &self.outbox[at as usize];
             let by_timer = today.filter(|_| at >= self.written_from).map(|today| today - now.since(it.at));
-            it.date.or(by_timer) >= Some(date) && it.folder != Folder::Deleted && !it.is_overtaken
+            it.date.or(by_timer).is_some_and(|written| written < date)
         };
-        let Some(first) = (0..self.acked).rev().take_while(may_go_again).last() else { return false };
+        let may_go_again = |&at: &u64| {
+            let it = &self.outbox[at as usize];
+            it.folder != Folder::Deleted && !it.is_overtaken
+        };
+        let since = (0..self.written()).rfind(is_earlier).map_or(0, |at| at + 1);
+        let Some(first) = (since..self.acked).rev().take_while(may_go_again).last() else { return false };
         tracing::info!(pair = ?self.pair, first, "texts go again, since a replaced handset may have taken them");
         // The second copy of the waiting texts takes up only what is written.
         for at in first.saturating_sub(1)..core::mem::replace(&mut self.acked, first) {
