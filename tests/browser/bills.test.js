@@ -48,7 +48,9 @@ test("a part that is refunded before the rest has come is owed again, whoever pa
   }
   await pay("Hugo", "15");
   await agreeOn(valley, [1500]);
-  await inspect(await valley.open("Ada", "chat?name=Bruno"), "bill-owed-again");
+  const chat = await valley.open("Ada", "chat?name=Bruno");
+  await expect(chat.getByRole("link", { name: "Pay 15.00" })).toBeVisible();
+  await inspect(chat, "bill-owed-again");
   await pay("Ada", "15");
   await agreeOn(valley, []);
   expect((await read(valley, "Ada", "inbox")).at(-1).body).toContain("Someone else has paid 15.00 of 30.00");

@@ -44,5 +44,6 @@ test("a request keeps its button while a refunded part leaves some of it owed", 
   expect((await valley.api("Bruno", "/v1/sales/1")).body).toMatchObject({ owed: 400 });
   const log = (await valley.open("Hugo", "chat?name=Bruno")).getByRole("log");
   await expect(log).toContainText("Your payments for this sale");
-  expect(await log.getByRole("link").allTextContents()).toEqual(["Pay 4.00"]);
+  // The till says by a text that the refunded part is owed again.
+  await expect(log.getByRole("link")).toHaveText(["Pay 4.00"]);
 });
