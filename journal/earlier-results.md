@@ -2,6 +2,63 @@
 
 [results.md](../docs/results.md) has the method, and the present figures.
 
+## 0.6.0
+
+Release 0.6.0, one run each to noon on the next day. The valleys are the reference generator's, each drawn with its own number as seed, and nothing was tuned on them.
+Every payment is for a sale at the payee's till, if that is on. Every affordable payment was made.
+
+| day | payments' p50 / p90 / p99 | roofline, p50 / p99 | payer told, p90 | texts' p50 / p90 | relays' airtime, s |
+|---|---|---|--:|---|--:|
+| `market-day`, valley 17 | 44 / 73 / 106 | 7.5 / 12 | 109 | 184 / 5,782 | 26,874 |
+| valley 18 | 44 / 83 / 539 | 8 / 13 | 140 | 150 / 5,124 | 26,255 |
+| valley 19 | 44 / 70 / 104 | 8 / 13 | 98 | 139 / 4,766 | 26,573 |
+| `real-day`, valley 17 | 52 / 346 / 1,429 | 7.5 / 12 | 446 | 780 / 13,914 | 36,477 |
+| valley 18 | 50 / 104 / 412 | 8 / 13 | 161 | 556 / 10,152 | 30,235 |
+| valley 19 | 49 / 90 / 226 | 8 / 13 | 149 | 899 / 14,734 | 38,244 |
+
+In `real-day` 17, 596 texts were still on their way at the end, and 186 balances had not been checked. The other runs kept every promise.
+The slowest payment of a day takes 1.5 to 10 hours. Some are a stall's, keyed in before it had the money.
+
+### Against earlier releases
+
+The same six days with seeds 101, 102 and 103, to ten minutes after the close. Luck moves a p99 severalfold. *Never* means that over 1% were then unpaid.
+
+| p50 / p99 | 0.4.0 | 0.5.0 | 0.6.0 |
+|---|---|---|---|
+| `market-day` 17 | 54 / 129, 127, 126 | 59–62 / 193, 225, 408 | 44 / 95, 107, 111 |
+| 18 | 57–58 / 146, 145, 142 | 72–74 / 1,206, 1,281, 1,648 | 44 / 196, 248, 219 |
+| 19 | 54–56 / 128, 129, 130 | 59–61 / 282, 191, 182 | 44 / 110, 115, 105 |
+| `real-day` 17 | 82–86 / never | 88–89 / never | 49–50 / 428, 310, 339 |
+| 18 | 70–82 / 1,168, 865, 2,659 | 417–825 / never | 52 / 502, 751, 531 |
+| 19 | 65–67 / 235, 263, 255 | 82–96 / 6,200, never, never | 48–50 / 191, 182, 310 |
+
+0.4.0 has the shorter p99 in `market-day` 18. **On `market-day` the slowest texts are slower than before.** Counting those still on their way as last, their p90 was 5,100 to 8,700 s under those two, and is 7,400 to 10,200 s.
+[The first working version](first-working.md) made 11 or 12 payments of each `market-day`.
+
+### Harder days
+
+The same method as the main job, with seed 17. What is left at the end is pending, and not lost.
+
+| day | payments' p50 / p90 / p99 | texts' p50 / p90 | left at the end |
+|---|---|---|---|
+| `real-day-dales` | 39 / 66 / 121 | 262 / 10,090 | Nothing |
+| `real-day-spread` | 48 / 82 / 163 | 630 / 9,365 | Nothing |
+| `real-day-forked` | 62 / 187 / 762 | 397 / 8,632 | Nothing |
+| `real-day-shuffled` | 47 / 82 / 156 | 681 / 9,031 | Nothing |
+| `real-day-two-rushes` | 47 / 82 / 141 | 674 / 10,359 | Nothing |
+| `real-day-failure` | 62 / 4,120 / 63,586 | 987 / 44,282 | **22 payments and 10,734 texts** |
+| The same, in valley 18 | 87 / 2,332 / 12,728 | 941 / 18,880 | Nothing |
+| The same, in valley 19 | 57 / 206 / 1,466 | 1,010 / 17,566 | 9 texts |
+| `market-day-storm` | 1,827 / 57,238 / never | 805 / 34,703 | **448 payments and 4,936 texts** |
+| `market-day-double` | 50 / 113 / 592 | 1,135 / 10,443 | Nothing |
+| `market-day-mended-modems` | 44 / 72 / 110 | 155 / 5,373 | Nothing |
+| `market-day-one-channel` | 285 / 1,171 / 18,472 | 4,686 / 32,039 | Nothing |
+| `market-hour`, which opens as its radios start | 6,482 / never / never | 3,079 / 7,766 | **2,207 payments,** after four hours |
+| `ordinary-day` | 7 / 18 / 36 | 2 / 61 | Nothing |
+| `burst`, seeds 17 to 19 | 22–32 / 42–56 / 59, 67, 281 | | Nothing |
+| `wages`, seeds 17 to 19 | 39–44 / 76–82 / 88, 95, 122 | | Nothing |
+| `dues` | 9,540 / 25,557 / 45,097 | 4 / 7,629 | **37 payments,** and 2,000 receipts |
+
 ## With offers by carrier sense
 
     harrow sim SCENARIO --out RUN

@@ -176,3 +176,43 @@ one every 50 to 75 s ([level-interval.md](level-interval.md)). The tail now has 
 
 **What stands in the way.** The median is 5.5 to 7 times the limit, and three fifths of it is the interval that the relays can afford: the busiest spends 86 to 96% of its peak hour, with texts waiting nine tenths of the time.
 The p99 is near 100 s wherever no relay runs dry for a payment. Where one does in the rush, as in the second and fourth columns, a queue forms and the p99 is 5 to 14 times that. Whether one does is partly luck: valley 18 gave 196 to 248 s with three other seeds.
+
+## A failing day
+
+One run each. The first is `ffb7a41b`, with stand-in signatures, stopped at 14:10, so its tail is a floor. The others are whole days with real signatures, and *after* is `a3bb3da7`, with the changes of [hard-days.md](hard-days.md).
+The limit, counted as above and with no relay off, is about 7.5 / 12 s.
+
+| p50 / p90 / p99 / last (longest phase of so many of the slowest 1%) | `real-day-failure` 17, before | 22, under 0.6.0 | 22, after | `market-day-storm` 23, after |
+|---|--:|--:|--:|--:|
+| Unfunded | 0 / 0 / 0 / 14,257 | 0 / 0 / 0 / 6,307 (2%) | 0 / 0 / 0 / 6,187 (4%) | 0 / 0 / 0 / 14,349 |
+| Unsigned | 0 / 609 / 9,820 / 17,709 (66%) | 0 / 0 / 717 / 12,870 (61%) | 0 / 0 / 42 / 12,255 (10%) | 0 / 219 / 27,881 / 97,985 (25%) |
+| Offering | 1 / 10 / 48 / 17,539 (2%) | 1 / 9 / 40 / 1,369 | 1 / 10 / 391 / 12,021 (35%) | 1 / 231 / 2,177 / 30,202 |
+| Gathering | 38 / 147 / 237 / 1,627 | 31 / 60 / 205 / 1,015 | 31 / 73 / 299 / 1,702 | 74 / 284 / 692 / 19,185 |
+| Queueing | 0 / 381 / 1,408 / 3,423 | 0 / 0 / 707 / 1,104 (5%) | 0 / 4 / 626 / 15,769 (16%) | 0 / 551 / 1,780 / 19,185 |
+| Way out | 6 / 112 / 1,996 / 13,013 (11%) | 5 / 20 / 222 / 2,131 (17%) | 5 / 22 / 374 / 2,611 (14%) | 17 / 1,384 / 18,054 / 33,735 (4%) |
+| Votes | 3 / 22 / 908 / 17,318 (3%) | 3 / 10 / 93 / 1,924 (1%) | 3 / 11 / 503 / 11,366 (12%) | 4 / 55 / 2,242 / 28,989 |
+| Way back | 3 / 11 / 325 / 8,076 (1%) | 4 / 14 / 35 / 5,897 | 4 / 14 / 86 / 12,316 (3%) | 5 / 22 / 813 / 48,737 (1%) |
+| Broadcast | 1 / 6 / 15 / 15 | 1 / 3 / 15 / 15 | 1 / 3 / 15 / 15 | 2 / 15 / 15 / 15 |
+| Missed | 0 / 0 / 731 / 14,136 (17%) | 0 / 0 / 140 / 25,681 (12%) | 0 / 0 / 40 / 12,622 (5%) | 0 / 1,453 / 27,220 / 71,269 (69%) |
+| Whole wait | 66 / 2,080 / 12,737 / 17,776 | 53 / 209 / 1,748 / 25,971 | 54 / 228 / 1,451 / 23,223 | 233 / 18,105 / 45,300 / 97,985 |
+| The slowest 1%: waited behind the payer's own | 83% | 71% | 29% | 65% |
+| Their payer had left | 100% | 48% | 35% | 100% |
+| They were submitted again | 26% | 28% | 46% | 50% |
+| The ten busiest relays in the rush: sending / a payment lacks airtime / it awaits an ack / a text lacks airtime | 0.9 / 22.2 / 11.4 / 56.2% | 1.3 / 23.1 / 3.8 / 71.7% | 1.5 / 18.1 / 4.8 / 75.7% | 1.1 / 1.3 / 4.1 / 92.5% |
+| The same in steady trade | 1.0 / 27.5 / 5.0 / 65.2% | 0.9 / 7.2 / 2.1 / 82.6% | 0.8 / 6.1 / 2.2 / 89.6% | 1.0 / 38.9 / 4.5 / 53.5% |
+
+The airtime of the twenty relays that carried most batches, by kind of message, in the hour and a half after the faults began to tell. Both are `ffb7a41b`:
+
+| | `real-day-failure` 18 | `market-day-storm` 17 |
+|---|--:|--:|
+| Seconds sent in an hour, of 36 | 21 to 33 | 24 to 31 |
+| Batches on their way out | 35%, of which 38% are a hop's repeats | 24%, of which 48% |
+| Seals on their way back | 16% | 7% |
+| Tours and calls | 13% | 12% |
+| Hop acks | 13% | 16% |
+| An account's history | under 1% | 20%, since [cut](testimony.md) |
+| Texts | 3% | 3% |
+
+**What stands in the way.** The relays on the market's way are spent, and on a failing day two thirds of what they send is the payments' own path. That is paid for by the byte, so merging batches saves little, and
+no rule of pacing has made the queue shorter: standbys moved the wait from *unsigned* into the square. Over a third of the batches' airtime goes on a hop's repeats, which are the largest waste that is left.
+Texts get 3% of those relays while the market trades, so they wait for hours whatever their acks cost. The storms of valleys 21 to 23 were not probed.

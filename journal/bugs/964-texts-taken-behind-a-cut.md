@@ -23,3 +23,6 @@
 - The text was written before the takeover, and acknowledged after it.
 - Its sender has deleted it, or a later one.
 - The new handset had stored a text of that sender's already, and passes over the lost one for a later text before the old handset's word arrives. The sender then shows it as delivered.
+
+A model, attacking the fix on real processes, showed three more, which have no test. The old handset's notices are not saved, so they are lost if it is switched off while the sender is away.
+A backup that is restored on the replacement seems to move the takeover's date past the text. And after a move to a new key the old handset tells nobody.
