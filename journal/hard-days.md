@@ -73,10 +73,23 @@ Real signatures, valleys 21, 22 and 23, one run of each build. Between the two l
 |  | `a221888c` | 22,411 / never / never; 11,268 / 27,587 / 39,674; 14,851 / never / never | 3,760; 2,934; 2,342 | 2,373; 4,299; 4,012 | 1,306 unpaid, 1,947 pending; 19 texts; 341 unpaid, 1,117 pending, 2 texts |
 |  | `a3bb3da7` | 24,018 / 43,712 / never; 13,521 / 25,937 / 41,684; 14,163 / 43,553 / never | 2,150; 2,525; 1,862 | 2,269; 3,181; 3,887 | 6 unpaid, 368 pending, 2 texts; 190 pending; 2 unpaid, 327 pending |
 
+## The plain days, alternately
+
+0.6.0 against `a3bb3da7`, with real signatures and seeds 101, 102 and 103, in two more valleys. The runs stop at 11:30, so the tails are floors.
+
+| p50 / p99 | 0.6.0 | after |
+|---|---|---|
+| `market-day` 24 | 47 / 114, 47 / 112, 47 / 130 | 49 / 115, 47 / 112, 46 / 102 |
+| `market-day` 25 | 45 / 108, 44 / 101, 44 / 106 | 44 / 108, 43 / 113, 44 / 116 |
+| `real-day` 24 | 55 / 171, 54 / 259, 54 / 249 | 55 / 168, 52 / 178, 53 / 183 |
+| `real-day` 25 | 55 / 1,024, 52 / 437, 50 / 233 | 52 / 260, 56 / 523, 54 / 411 |
+
+Neither build is shown to be the faster. The simulator takes 12% longer to play them.
+
 ## What it shows
 
 - **The gains on new valleys are much smaller than on those that were traced.** They are clear for the wide market, stalls that leave early and `market-hour`. The storm's p99 halved in one luck and not in the next.
-- **`market-day` is no faster, and its p99 is longer in five pairs of six.** In valley 23 the code from before these changes gave 200 to 473 s, and no design by itself was clearly worse. So the cause may be older ([cost-of-nothing-lost.md](cost-of-nothing-lost.md)), or luck.
+- **`market-day` is no faster, and in valleys 21 to 23 its p99 is longer in five pairs of six.** In valley 23 the code from before these changes gave 200 to 473 s, and no design by itself was clearly worse. So the cause may be older ([cost-of-nothing-lost.md](cost-of-nothing-lost.md)), or luck.
 - **The forked valleys gained nothing,** though standbys were chosen for such a day. Their p99 is longer in four pairs of six.
 - **One channel is worse than 0.6.0 in valleys 22 and 23, in both lucks.** Before these changes their p99 was 20,000 to 47,000 s, and no design by itself left that range by much. It is not traced.
 - One run of the storm in valley 21 ended in its jam, with four balances that the checker called false. Each equals the audit's: the checker counts only payments that have reached their payees.
